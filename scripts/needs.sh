@@ -17,7 +17,8 @@ TESTS_NEEDING=(
     'high_priority         test(/^process::boost::/)'
     'scheduler_times       test(/^process::share::.*four_busy_threads/)'
     'registry              test(/^linux::builds::pulled_images/)'
-    'tracing               test(/^linux::images::one_failed_write/)'
+    'tracing               test(/^linux::images::one_failed_write/) | test(nothing_that_a_put_writes_is_unsynced)'
+    'loop_devices          test(a_full_ext4_takes_renewals)'
     'kvm                   test(/^linux::kvm::/)'
     'memory_groups         test(/^linux::shortage::/)'
     'emulated_host         test(/^linux::shortage::delegated::/)'
@@ -25,7 +26,7 @@ TESTS_NEEDING=(
     'user_namespaces       test(/^linux::/) & (test(memory_from_another_qemu) | test(told_to_use_kvm) | test(reaches_only_the_internet))'
     'user_namespaces       test(/^linux::recipes::a_copy_from_the_context/)'
     'user_namespaces       test(/^linux::trouble::a_host_that_runs_short_of_memory/)'
-    'user_namespaces       test(/^cache::by_default_a_cache_leaves/) | test(a_disk_that_the_bucket_has_filled)'
+    'user_namespaces       test(/^cache::by_default_a_cache_leaves/) | test(/^durability::a_(full_)?disk_/)'
     'user_namespaces       test(/^linux::(egress|headers|waiting|webhooks)::/)'
     'virtual_networks      test(/^linux::(egress|headers|waiting|webhooks)::/)'
     'virtual_networks      binary(partitions)'
@@ -55,6 +56,13 @@ has_chromium() { has_programs chromium; }
 has_git_history() {
     has_programs git || return
     works "this checkout lacks the commits of earlier builds" git cat-file -e '8c13f9e^{commit}'
+}
+
+has_format_2() { [[ -x target/old-builds/format-2/roost ]] || lack "scripts/old-build 2 has not been run"; }
+
+has_loop_devices() {
+    has_programs mke2fs && works "no filesystem can be mounted from a file" unshare --mount sh -c \
+        'mount -t tmpfs none /tmp && mke2fs -q -t ext4 /tmp/disk 8m && mount -o loop /tmp/disk /tmp'
 }
 
 has_haproxy() { has_programs haproxy; }

@@ -1,20 +1,29 @@
-# H1440. A fleet on a nearly full `roost bucket` can be unable to delete machines
+# H1440. A fleet on a nearly full `roost bucket` could be unable to delete machines
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fix of H1330.
 
 **Reproduction:** stuck/upgraded-bucket-refuses-all-with-room-left
 
-## Known issue
+## How it showed
 
-`roost bucket` refuses every new object once its disk has under about 72 MiB free, so no machine can be deleted. Its own pages never take that room, but an earlier build, another program
-or very many small objects can. Make room on the disk. `testing/blackbox/known-bugs/run H1440` shows it.
+Another program's file left 30 MiB of the disk free. Every new object was refused, and so no machine could be deleted.
 
 ## Cause
 
-Since [H1330](H1330-small-writes-use-up-the-full-buckets-margin.md), `needed_bytes` keeps the room for a copy of the fullest segment from small objects too. `4f9b157d` went on until the disk was full, and was then stuck for good.
+Since [H1330](H1330-small-writes-use-up-the-full-buckets-margin.md), small objects too had to leave room for a copy of the fullest segment, even when that room was gone.
 
-## What has been tried
+## Fix
 
-Nothing yet. Small objects could have half of that room once no compaction gains any, but renewals could then fill the rest. Copying a segment in parts would need less room.
+[Small objects have small segments](../decisions/full-bucket.md). Once no compaction gains anything, a new one need only leave room for a copy of such a segment, so renewals still go on for ever.
+No copy is begun that would not fit.
+
+## Test
+
+`a_disk_with_no_room_to_copy_a_segment_takes_small_objects_and_has_room_after_deletes` failed without the fix. The reproduction with a host now gets 204.
+
+## Cost
+
+Small objects take a file for each 4 MiB. The last 12 MiB of the disk are kept for renewals and the store's own deletes.
+While there is no room to copy a whole segment, its room comes back only once enough of it has been deleted.

@@ -18,7 +18,7 @@ from there on was cut off. The compactor writes up to 256 objects in one batch.
 
 ## Fix
 
-After each sync the writer puts a mark at the segment's end, which says that all before it is durable. The next batch overwrites it. A rotten body is now
+After each sync the writer puts a mark at the segment's end, which says that all before it is durable. A rotten body is now
 kept like any other, for the hosts' hashes to find, and a rotten head stops the start and cuts nothing.
 
 ## Tests
@@ -28,5 +28,4 @@ kept like any other, for the hosts' hashes to find, and a rotten head stops the 
 
 ## Cost
 
-One more small write for each batch, which is not synced. If the power is cut before it reaches the disk, and that batch rots before the next start, the batch is
-still cut off. Nothing can tell that from a torn write. An earlier build reads a mark as the tombstone of an empty key.
+One more small write for each batch. It was not synced until [L1540](L1540-power-cut-and-rot-drop-a-batch.md). An earlier build reads a mark as the tombstone of an empty key.

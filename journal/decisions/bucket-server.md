@@ -29,7 +29,7 @@ can be given S3's delays and limits. SeaweedFS stays as the server that we did n
 
 ## How it works
 
-- Records are appended to segments of 64 MiB. Only the index is in memory.
+- Records are appended to segments of 64 MiB, or of 4 MiB for small objects. Only the index is in memory.
 - A write holds its key's lock from the check of its condition until its record is synced and in the
   index. So nothing undurable is read, listed, or the cause of a refusal.
 - Each record has a sequence number, and the highest wins wherever it lies. That lets several threads
@@ -37,8 +37,8 @@ can be given S3's delays and limits. SeaweedFS stays as the server that we did n
 - A segment that is half dead is copied out and removed. So the disk holds about twice the live data
   at most, and no more is copied than is freed.
 - The index counts each key's puts on disk, and keeps its tombstone until that count is zero.
-- Each record says how much of its segment was durable before it. Recovery reads every head, but
-  checks only the last batch's bodies. A bad head below that mark is rot, not a crash: the server
+- Each batch is followed by a mark, with a sync of its own, which says that it is durable. Recovery reads every head, but
+  checks only the bodies after the last mark. A bad head below that mark is rot, not a crash: the server
   refuses to start rather than cut off acknowledged writes.
 - A write lands at a random moment within its delay, even if its client has gone. Hosts must cope
   with that on S3, so they should meet it here.
@@ -68,7 +68,7 @@ its directory was down to 108 KiB within 2 s.
   leaves little for the compactor's copies. The runs above had almost nothing to copy.
 - The tests kill the process and tear files by hand. None cuts the power, or fills the disk.
 - Reads do not check a body's checksum; hosts check their own hashes. Rot in a segment's last batch
-  [once looked like a torn write](../bugs/L37-rot-taken-for-a-torn-write.md). It still does if the power was also cut within seconds of that batch.
+  [once looked like a torn write](../bugs/L37-rot-taken-for-a-torn-write.md).
 - An object is held in memory until it is written, and may have 1 GiB at most. There is no copying, no
   versioning and no conditional delete.
 - `s3s` is at 0.14 because later versions need Rust 1.96.

@@ -38,7 +38,7 @@ use self::room::{Claim, Room};
 use self::segment::{Directory, Segment};
 use crate::tuning::{
     LARGE_LANES, MIN_SEGMENT_BYTES, MIN_SEGMENTS_PER_DISK, PAGELESS_BYTES, SEGMENT_BYTES,
-    SMALL_BYTES,
+    SMALL_BYTES, SMALL_SEGMENTS_PER_SEGMENT,
 };
 
 /// What must hold for a write to take effect.
@@ -82,6 +82,13 @@ struct Shared {
     segment_bytes: u64,
 }
 
+impl Shared {
+    /// How large a segment of small objects may grow.
+    fn small_segment_bytes(&self) -> u64 {
+        self.segment_bytes / SMALL_SEGMENTS_PER_SEGMENT
+    }
+}
+
 pub(crate) struct Store {
     shared: Arc<Shared>,
     locks: Arc<KeyLocks>,
@@ -117,8 +124,10 @@ impl Store {
         let segment_bytes = (directory.disk_bytes() / MIN_SEGMENTS_PER_DISK)
             .clamp(MIN_SEGMENT_BYTES, SEGMENT_BYTES);
         let shared = Arc::new(Shared { directory, index: RwLock::new(index), segment_bytes });
-        let (small, mut threads) = Lane::start(&shared, "write-small", 1)?;
-        let (large, large_threads) = Lane::start(&shared, "write-large", LARGE_LANES)?;
+        let (small, mut threads) =
+            Lane::start(&shared, "write-small", 1, shared.small_segment_bytes())?;
+        let (large, large_threads) =
+            Lane::start(&shared, "write-large", LARGE_LANES, segment_bytes)?;
         let (compactor, compactor_thread) = Compactor::start(&shared)?;
         threads.extend(large_threads.into_iter().chain([compactor_thread]));
         Ok(Self {
@@ -169,9 +178,9 @@ impl Store {
             SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (size, crc32) = (content.size(), content.crc32());
         let claim = match current {
-            _ if size >= PAGELESS_BYTES => Claim::Pages,
-            None => Claim::Record,
-            Some(_) => Claim::Upkeep,
+            Some(_) if size <= SMALL_BYTES => Claim::Upkeep,
+            _ if size < PAGELESS_BYTES || content.is_pageless_entry() => Claim::Record,
+            _ => Claim::Pages,
         };
         let meta = Meta { size, crc32, etag, modified_unix_ms, attributes };
         let record = self.record(key, Some(Arc::new(meta)));

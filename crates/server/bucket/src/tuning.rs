@@ -66,6 +66,8 @@ pub const SEGMENT_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 64 << 20 };
 /// On a small disk segments are smaller, since room is kept for a copy of one.
 pub const MIN_SEGMENTS_PER_DISK: u64 = 8;
 pub const MIN_SEGMENT_BYTES: u64 = SEGMENT_BYTES / 64;
+/// Small objects have segments that are so many times smaller, which can be copied in little room.
+pub const SMALL_SEGMENTS_PER_SEGMENT: u64 = if cfg!(test) { 1 } else { 16 };
 
 // Recovery.
 

@@ -15,10 +15,12 @@ use super::Shared;
 use super::index::Usage;
 use super::lane::Writer;
 use super::room::share_bytes;
-use super::segment::Segment;
-use crate::tuning::{BATCH_BYTES, COMPACTION_INTERVAL, MIN_OPEN_GARBAGE_BYTES, RECORDS_PER_LOCK};
+use super::segment::{Placed, Segment};
+use crate::tuning::{
+    BATCH_BYTES, COMPACTION_INTERVAL, MIN_OPEN_GARBAGE_BYTES, RECORDS_PER_LOCK, SMALL_BYTES,
+};
 
-/// How many free bytes a write needs, and where to say whether a segment has been removed.
+/// How many free bytes a write needs, and where to say whether garbage has been removed.
 type Request = (u64, oneshot::Sender<bool>);
 
 /// Its thread runs until this is dropped.
@@ -39,8 +41,18 @@ impl Compactor {
     }
 }
 
+/// Small objects are kept apart, so that renewals leave no garbage where it takes much room to reclaim.
+struct Writers {
+    small: Writer,
+    large: Writer,
+}
+
 fn serve(shared: &Arc<Shared>, requests: &mpsc::Receiver<Request>) {
-    let (mut writer, mut rest) = (Writer::new(shared), COMPACTION_INTERVAL);
+    let mut writers = Writers {
+        small: Writer::new(shared, shared.small_segment_bytes()),
+        large: Writer::new(shared, shared.segment_bytes),
+    };
+    let mut rest = COMPACTION_INTERVAL;
     loop {
         let first = match requests.recv_timeout(rest) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -48,25 +60,34 @@ fn serve(shared: &Arc<Shared>, requests: &mpsc::Receiver<Request>) {
         };
         let waiting = Vec::from_iter(first.into_iter().chain(requests.try_iter()));
         let mut victims = half_dead(shared);
+        victims.retain(has_room_for_copy(shared));
         if let Some(wanted) = waiting.iter().map(|request| request.0).min() {
             victims.extend(in_the_way_of(shared, wanted));
         }
-        let has_gained = victims.into_iter().any(|Usage { segment, .. }| {
-            compact(shared, &mut writer, &segment)
-                .inspect_err(
-                    |error| tracing::error!(%error, id = segment.id, "cannot compact a segment"),
-                )
-                .is_ok()
+        let has_gained = victims.into_iter().any(|usage| {
+            let id = usage.segment.id;
+            let outcome = compact(shared, &mut writers, &usage.segment)
+                .inspect_err(|error| tracing::error!(%error, id, "cannot compact a segment"));
+            // Each copy that fails can leave an empty segment, whose removal gains nothing.
+            outcome.is_ok() && usage.garbage_bytes() > 0
         });
         waiting.into_iter().for_each(|(_, done)| _ = done.send(has_gained));
         rest = if has_gained { Duration::ZERO } else { COMPACTION_INTERVAL };
     }
 }
 
+/// A copy that failed halfway would only have used up the last room. It takes a little more than what
+/// is live, for its marks and for the writes that are under way.
+fn has_room_for_copy(shared: &Shared) -> impl Fn(&Usage) -> bool {
+    let (free, share) = (shared.directory.free_bytes(), share_bytes(shared));
+    move |usage| usage.live_bytes + usage.live_bytes.min(share) <= free
+}
+
 /// The segments that have garbage, most first, if without it `wanted` bytes would be free.
 fn in_the_way_of(shared: &Shared, wanted: u64) -> Vec<Usage> {
     let free = shared.directory.free_bytes();
-    let can_gain = |usage: &&Usage| usage.garbage_bytes() > 0 && usage.live_bytes <= free;
+    let has_room = has_room_for_copy(shared);
+    let can_gain = |usage: &&Usage| usage.garbage_bytes() > 0 && has_room(usage);
     let mut victims = Vec::from_iter(shared.index.read().usage().filter(can_gain).cloned());
     let garbage: u64 = victims.iter().map(Usage::garbage_bytes).sum();
     if garbage < share_bytes(shared).max(wanted.saturating_sub(free)) {
@@ -90,28 +111,38 @@ fn half_dead(shared: &Shared) -> Vec<Usage> {
 }
 
 /// Copies keep their sequence numbers, so they can neither beat a later write nor need its lock.
-fn compact(shared: &Shared, writer: &mut Writer, segment: &Segment) -> io::Result<()> {
+fn compact(shared: &Shared, writers: &mut Writers, segment: &Segment) -> io::Result<()> {
     *segment.end.lock() = None;
     let (records, _) = segment.scan()?;
     if records.last().map_or(0, |last| last.extent.end) != segment.size()? {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "it is damaged"));
     }
-    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-    for placed in records.iter().filter(|placed| shared.index.read().is_live(segment, placed)) {
-        batch.push((placed.record.clone(), vec![segment.read_blocking(placed.body())?.into()]));
-        batch_bytes += placed.record.body_bytes();
-        if batch_bytes >= BATCH_BYTES || batch.len() >= RECORDS_PER_LOCK {
-            writer.commit(std::mem::take(&mut batch))?;
-            batch_bytes = 0;
-        }
-    }
-    if !batch.is_empty() {
-        writer.commit(batch)?;
-    }
+    let is_live = |placed: &&Placed| shared.index.read().is_live(segment, placed);
+    let is_small = |placed: &&Placed| placed.record.body_bytes() <= SMALL_BYTES;
+    let live = || records.iter().filter(is_live);
+    copy(segment, live().filter(is_small), &mut writers.small)?;
+    copy(segment, live().filter(|placed| !is_small(placed)), &mut writers.large)?;
     shared.directory.remove(segment)?;
     for records in records.chunks(RECORDS_PER_LOCK) {
         shared.index.write().forget(records);
     }
     shared.index.write().forget_segment(segment);
     Ok(())
+}
+
+fn copy<'a>(
+    segment: &Segment,
+    records: impl Iterator<Item = &'a Placed>,
+    writer: &mut Writer,
+) -> io::Result<()> {
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    for placed in records {
+        batch.push((placed.record.clone(), vec![segment.read_blocking(placed.body())?.into()]));
+        batch_bytes += placed.record.body_bytes();
+        if batch_bytes >= BATCH_BYTES.min(writer.segment_bytes) || batch.len() >= RECORDS_PER_LOCK {
+            writer.commit(std::mem::take(&mut batch))?;
+            batch_bytes = 0;
+        }
+    }
+    if batch.is_empty() { Ok(()) } else { writer.commit(batch) }
 }

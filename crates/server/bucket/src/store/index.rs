@@ -32,6 +32,7 @@ struct Newest {
 #[derive(Clone)]
 pub(super) struct Usage {
     pub segment: Arc<Segment>,
+    /// Marks do not count, since a compaction writes new ones.
     pub total_bytes: u64,
     pub live_bytes: u64,
 }
@@ -96,7 +97,7 @@ impl Index {
     pub fn add(&mut self, segment: &Arc<Segment>, records: Vec<Placed>) {
         let empty = || Usage { segment: segment.clone(), total_bytes: 0, live_bytes: 0 };
         let usage = self.segments.entry(segment.id).or_insert_with(empty);
-        usage.total_bytes = records.last().map_or(usage.total_bytes, |last| last.extent.end);
+        usage.total_bytes += records.iter().map(|it| it.extent.end - it.extent.start).sum::<u64>();
         for Placed { record: Record { key, sequence, meta }, extent } in records {
             let puts_on_disk = u32::from(meta.is_some());
             let new = Newest { sequence, meta, segment: segment.id, extent, puts_on_disk };

@@ -30,11 +30,12 @@ impl Lane {
         shared: &Arc<Shared>,
         name: &str,
         writers: usize,
+        segment_bytes: u64,
     ) -> io::Result<(Self, Vec<JoinHandle<()>>)> {
         let (sender, queue) = mpsc::channel();
         let queue = Arc::new(Mutex::new(queue));
         let threads = (0..writers).map(|_| {
-            let (writer, queue) = (Writer::new(shared), queue.clone());
+            let (writer, queue) = (Writer::new(shared, segment_bytes), queue.clone());
             std::thread::Builder::new().name(name.into()).spawn(move || writer.serve(&queue))
         });
         Ok((Self(sender), threads.collect::<io::Result<_>>()?))
@@ -54,11 +55,13 @@ pub(super) struct Writer {
     shared: Arc<Shared>,
     /// This reference is weak, or an idle writer would keep a removed segment's space.
     segment: Weak<Segment>,
+    /// How large it lets a segment grow.
+    pub segment_bytes: u64,
 }
 
 impl Writer {
-    pub fn new(shared: &Arc<Shared>) -> Self {
-        Self { shared: shared.clone(), segment: Weak::new() }
+    pub fn new(shared: &Arc<Shared>, segment_bytes: u64) -> Self {
+        Self { shared: shared.clone(), segment: Weak::new(), segment_bytes }
     }
 
     fn serve(mut self, queue: &Mutex<mpsc::Receiver<Queued>>) {
@@ -90,16 +93,15 @@ impl Writer {
     /// Makes records durable, and only then visible.
     pub fn commit(&mut self, writes: Vec<(Record, Vec<Bytes>)>) -> io::Result<()> {
         let bytes: u64 = writes.iter().map(|(record, _)| record.disk_bytes()).sum();
-        let fits = |start: &u64| *start == 0 || start + bytes <= self.shared.segment_bytes;
+        let fits = |start: &u64| *start == 0 || start + bytes <= self.segment_bytes;
         loop {
             if let Some(segment) = self.segment.upgrade() {
                 let mut end = segment.end.lock();
                 // The end is taken out, so that an error leaves the segment sealed.
                 if let Some(start) = end.take().filter(fits) {
-                    let placed = segment.append(start, writes)?;
-                    let new_end = placed.last().map_or(start, |last| last.extent.end);
+                    let (placed, new_end) = segment.append(start, writes)?;
                     self.shared.index.write().add(&segment, placed);
-                    *end = (new_end < self.shared.segment_bytes).then_some(new_end);
+                    *end = (new_end < self.segment_bytes).then_some(new_end);
                     return Ok(());
                 }
             }

@@ -11,6 +11,10 @@ pub(super) const FRAME_BYTES: usize = 12;
 /// This is well above the size of a key and its attributes.
 pub(super) const MAX_HEAD_BYTES: usize = 64 << 10;
 
+/// A log's entry ends in its record's hash and length, a mark and a version. See `fence/src/entry.rs`.
+const ENTRY_FOOTER_BYTES: u64 = 32 + 4 + 3 + 1;
+const ENTRY_MARKS: [&[u8; 3]; 2] = [b"ROO", b"ROB"];
+
 /// The headers that a client stored with an object, which are returned with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attributes {
@@ -37,7 +41,7 @@ pub(super) struct Record {
 }
 
 impl Record {
-    /// A record that is there only for its head. No other is shorter, and to an earlier build it is
+    /// A record that is there only for its head. To an earlier build it is
     /// the tombstone of a key that no object can have.
     pub fn mark() -> Self {
         Self { key: String::new(), sequence: 0, meta: None }
@@ -139,6 +143,15 @@ impl Content {
 
     pub fn pieces(&self) -> &[Bytes] {
         &self.pieces
+    }
+
+    /// Whether it is an entry of one of Roost's logs, with a record and nothing else.
+    pub(super) fn is_pageless_entry(&self) -> bool {
+        let (mut end, backwards) = ([0; 8], self.pieces.iter().flatten().rev());
+        end.iter_mut().rev().zip(backwards).for_each(|(to, from)| *to = *from);
+        let [length @ .., a, b, c, _version] = end;
+        ENTRY_MARKS.contains(&&[a, b, c])
+            && u64::from(u32::from_le_bytes(length)) + ENTRY_FOOTER_BYTES == self.size
     }
 
     pub(super) fn into_pieces(self) -> Vec<Bytes> {

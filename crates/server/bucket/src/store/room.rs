@@ -1,8 +1,11 @@
 //! Shares out the last of the disk, so that a full bucket can still replace, delete and compact.
 //!
-//! No write takes the room for a copy of the fullest segment, so all garbage can be reclaimed. A write
-//! that does not fit waits for that, so only live data can use up a margin. Above the room for the copy
-//! lies a margin for each [`Claim`], which the less urgent ones leave alone.
+//! Room is kept for a copy of the fullest segment, so that all garbage can be reclaimed. A write that
+//! does not fit waits for that, so only live data can use up a margin. Above the room for the copy lies
+//! a margin for each [`Claim`], which the less urgent ones leave alone.
+//!
+//! If no compaction can make that room, only deletes will, and a fleet needs small writes for those. So
+//! small writes then go on, and keep only the room in which their own segments are copied.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,7 +21,7 @@ use crate::tuning::{AMPLE_BYTES, MIN_SEGMENT_BYTES, SHARES_PER_SEGMENT};
 pub(super) enum Claim {
     /// A delete, or a small object in another's place, such as a lease. It is never refused.
     Upkeep = 2,
-    /// A new small object. A fleet writes one to delete a machine.
+    /// A new small object, or a log's entry that has no pages. A fleet writes such ones to delete a machine.
     Record = 4,
     Pages = 12,
 }
@@ -54,6 +57,17 @@ fn needed_bytes(shared: &Shared, claim: Claim, pending: u64) -> u64 {
     for_writes + for_copy + claim as u64 * share_bytes(shared)
 }
 
+/// The same, once no compaction gains anything.
+fn least_bytes(shared: &Shared, claim: Claim, pending: u64) -> u64 {
+    let needed = needed_bytes(shared, claim, pending);
+    let margin = claim as u64 * share_bytes(shared);
+    match claim {
+        Claim::Upkeep => 0,
+        Claim::Record => needed.min(pending + shared.small_segment_bytes() + margin),
+        Claim::Pages => needed,
+    }
+}
+
 impl Room {
     /// Admits records of `bytes`, after as many compactions as that takes.
     pub async fn admit(
@@ -69,9 +83,12 @@ impl Room {
                 let mut pending = self.pending_bytes.lock();
                 let free = shared.directory.free_bytes();
                 let is_ample = free >= AMPLE_BYTES + 3 * (*pending + bytes);
-                let needed =
-                    if is_ample { 0 } else { needed_bytes(shared, claim, *pending + bytes) };
-                if needed <= free || claim == Claim::Upkeep && !may_gain {
+                let needed = match (is_ample, may_gain) {
+                    (true, _) => 0,
+                    (false, true) => needed_bytes(shared, claim, *pending + bytes),
+                    (false, false) => least_bytes(shared, claim, *pending + bytes),
+                };
+                if needed <= free {
                     *pending += bytes;
                     return Ok(Admitted(self, bytes));
                 }
@@ -80,7 +97,7 @@ impl Room {
             if !may_gain {
                 break;
             }
-            may_gain = compactor.make_room(if claim == Claim::Upkeep { 0 } else { needed }).await;
+            may_gain = compactor.make_room(if claim == Claim::Pages { needed } else { 0 }).await;
         }
         if !self.has_warned.swap(true, Relaxed) {
             tracing::error!("the disk is nearly full, so writes are refused until there is room");

@@ -19,6 +19,9 @@ use crate::tuning::{HEAD_GUESS_BYTES, LOCK_TIMEOUT, SCAN_BYTES};
 /// Segments hold guests' memory and disks, which are for no other account to read.
 const MODE: u32 = 0o600;
 
+/// ext4 counts up to so many blocks as free, and keeps them from root too.
+const EXT4_OWN_BLOCKS: u64 = 4096;
+
 /// The directory of segments, locked against other processes.
 pub(super) struct Directory {
     path: PathBuf,
@@ -81,7 +84,13 @@ impl Directory {
     /// How much more this user may write. It is boundless if the file system does not say.
     pub fn free_bytes(&self) -> u64 {
         let is_root = rustix::process::geteuid().is_root();
-        self.measure(|disk| if is_root { disk.f_bfree } else { disk.f_bavail })
+        self.measure(|disk| {
+            disk.f_bavail.max(if is_root {
+                disk.f_bfree.saturating_sub(EXT4_OWN_BLOCKS)
+            } else {
+                0
+            })
+        })
     }
 
     /// The size of the file system, likewise.
@@ -153,9 +162,13 @@ impl Directory {
         }
         // After a kill, whole records may be only in the page cache, and are about to be visible.
         segment.file.sync_data()?;
-        if records.pop_if(|last| last.record.is_mark()).is_none() && !records.is_empty() {
-            segment.mark_durable(end_of(&records));
+        // A disk that has no room for a mark must still be read.
+        if records.last().is_some_and(|last| !last.record.is_mark())
+            && segment.mark_durable(end_of(&records)).is_err()
+        {
+            segment.file.set_len(end_of(&records))?;
         }
+        records.retain(|placed| !placed.record.is_mark());
         Ok((Arc::new(segment), records))
     }
 }
@@ -165,9 +178,13 @@ impl Segment {
         Ok(self.file.metadata()?.len())
     }
 
-    /// Writes records at `start`, the segment's end, and makes them durable. After an error none of
-    /// them is there.
-    pub fn append(&self, start: u64, writes: Vec<(Record, Vec<Bytes>)>) -> io::Result<Vec<Placed>> {
+    /// Writes records at `start`, the segment's end, makes them durable, and returns them with the
+    /// new end. After an error none of them is there.
+    pub fn append(
+        &self,
+        start: u64,
+        writes: Vec<(Record, Vec<Bytes>)>,
+    ) -> io::Result<(Vec<Placed>, u64)> {
         let (mut pieces, mut placed, mut offset) = (Vec::new(), Vec::new(), start);
         for (record, body) in writes {
             let head = Head { durable_before: start, record };
@@ -178,7 +195,8 @@ impl Segment {
             placed.push(Placed { record: head.record, extent: offset..end });
             offset = end;
         }
-        let outcome = self.write_all(start, &pieces).and_then(|()| self.file.sync_data());
+        let synced = self.write_all(start, &pieces).and_then(|()| self.file.sync_data());
+        let outcome = synced.and_then(|()| self.mark_durable(offset));
         if outcome.is_err()
             && let Err(error) = self.file.set_len(start).and_then(|()| self.file.sync_data())
         {
@@ -186,20 +204,17 @@ impl Segment {
             tracing::error!(%error, "cannot take back a failed write, so cannot go on");
             std::process::abort();
         }
-        outcome?;
-        self.mark_durable(offset);
-        Ok(placed)
+        Ok((placed, outcome?))
     }
 
-    /// Says that all before `end` has been synced, so that rot in the last batch is not taken for a
-    /// torn write. The next batch overwrites this mark, and says the same. It is not itself synced,
-    /// and nothing is lost with it.
-    fn mark_durable(&self, end: u64) {
+    /// Says that all before `end` has been synced, so that rot there is not taken for a torn write.
+    /// That needs a sync of its own, and a place that no later write can tear. Returns the new end.
+    fn mark_durable(&self, end: u64) -> io::Result<u64> {
         let head = Head { durable_before: end, record: Record::mark() };
         let frame = head.frame(Place { segment: self.id, offset: end });
-        if self.file.write_all_at(&frame, end).is_err() {
-            let _ = self.file.set_len(end);
-        }
+        self.file.write_all_at(&frame, end)?;
+        self.file.sync_data()?;
+        Ok(end + frame.len() as u64)
     }
 
     fn write_all(&self, mut offset: u64, pieces: &[Bytes]) -> io::Result<()> {

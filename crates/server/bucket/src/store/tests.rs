@@ -134,6 +134,23 @@ fn rot_in_the_head_of_the_last_write_stops_the_start() {
 }
 
 #[test]
+fn rot_in_the_batch_before_a_torn_one_costs_no_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path()).unwrap();
+    put(&store, "a", &[b'a'; 100]);
+    let [path] = &segments(dir.path())[..] else { panic!("expected one segment") };
+    let size = fs::read(path).unwrap().len();
+    put(&store, "torn", &[b't'; 100]);
+    drop(store);
+    // The power is cut once the disk has the new bytes, but not the file's new size.
+    let mut bytes = fs::read(path).unwrap()[..size].to_vec();
+    let body = memchr::memmem::find(&bytes, &[b'a'; 100]).unwrap();
+    bytes[body] ^= 1;
+    fs::write(path, &bytes).unwrap();
+    assert_eq!(Vec::from_iter(contents(&Store::open(dir.path()).unwrap()).keys()), ["a"]);
+}
+
+#[test]
 fn a_listing_folds_keys_at_the_delimiter_and_resumes_after_a_fold() {
     let dir = tempfile::tempdir().unwrap();
     let store = Store::open(dir.path()).unwrap();

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rand::Rng;
 use roost_store::{Backend, Condition, Part, S3Backend, StoreError};
+use rustix::fs::FallocateFlags;
 
 use crate::server::Server;
 
@@ -81,6 +82,19 @@ async fn kill_9_under_load_loses_no_write_and_revives_no_delete() {
         let both = futures::future::join(writers, kill);
         tokio::time::timeout(Duration::from_secs(120), both).await.unwrap();
     }
+}
+
+/// L1540. A power cut would otherwise take the mark by which rot is told from a torn write.
+#[tokio::test]
+async fn nothing_that_a_put_writes_is_unsynced_when_it_is_answered() {
+    let dir = tempfile::tempdir().unwrap();
+    let trace = dir.path().join("trace");
+    let server = Server::traced(&dir.path().join("bucket"), &trace);
+    server.client().put("key", vec![noise(100)], Condition::None).await.unwrap();
+    let trace = std::fs::read_to_string(trace).unwrap();
+    let calls = trace.lines().filter_map(|line| line.split_once('(')?.0.split(' ').next_back());
+    let steps = Vec::from_iter(calls.map(|it| if it == "fdatasync" { "sync" } else { "write" }));
+    assert!(steps.ends_with(&["write", "sync", "write", "sync"]), "{trace}");
 }
 
 async fn shrinks_to(dir: &Path, bytes: u64) {
@@ -202,4 +216,88 @@ async fn a_disk_that_small_objects_have_filled_still_takes_renewals() {
     for turn in 0..1100 {
         put(turn * 97 % count).await.expect("a renewal was refused");
     }
+}
+
+/// Has another program's file leave so many MiB of the disk free.
+fn fill(disk: &Path, but_mib: u64) {
+    let free = rustix::fs::statvfs(disk).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    let file = std::fs::File::create(disk.join("another-programs")).unwrap();
+    rustix::fs::fallocate(file, FallocateFlags::empty(), 0, free - (but_mib << 20)).unwrap();
+}
+
+/// H1542. Here 16 MiB count as free, and not even root can use them.
+#[tokio::test]
+async fn a_full_ext4_takes_renewals_though_no_segment_can_be_copied() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::on_ext4_of(dir.path(), 800);
+    let store = server.client();
+    let put = async |key: &str, body| store.put(key, vec![body], Condition::None).await.unwrap();
+    let pages = Vec::from_iter((0..60).map(|n| format!("pages{n}")));
+    for key in pages.iter().map(String::as_str).chain(["lease"]) {
+        put(key, noise(1 << 20)).await;
+    }
+    fill(&server.view_of(dir.path()), 4);
+    let work = async {
+        store.delete(&Vec::from_iter(pages.iter().step_by(3).cloned())).await.unwrap();
+        for _ in 0..500 {
+            put("lease", noise(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), work).await.expect("a renewal hangs");
+}
+
+/// H1440. Segments hold up to 8 MiB here.
+#[tokio::test]
+async fn a_disk_with_no_room_to_copy_a_segment_takes_small_objects_and_has_room_after_deletes() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::on_disk_of(dir.path(), 64);
+    let store = server.client();
+    let put = async |key: &str, body| store.put(key, vec![body], Condition::None).await;
+    let (pages, body) = (Vec::from_iter((0..124).map(|n| format!("pages{n}"))), noise(4000));
+    for key in &pages {
+        put(key, noise(256 << 10)).await.unwrap();
+    }
+    for number in 0..1500 {
+        put(&format!("small{number}"), body.clone()).await.unwrap();
+    }
+    fill(&server.view_of(dir.path()), 3);
+
+    // Together they write more than is free.
+    for turn in 0..1000 {
+        put(&format!("small{}", turn * 97 % 1500), body.clone()).await.expect("no renewal");
+        put("tombstone", body.clone()).await.expect("a new small object was refused");
+        store.delete(&["tombstone".into()]).await.unwrap();
+    }
+    assert!(put("new", noise(256 << 10)).await.is_err());
+    // On the way, segments are half dead and still too full to be copied.
+    for number in 0..pages.len() {
+        put(&format!("tombstone{number}"), noise(100)).await.expect("no room for a tombstone");
+        store.delete(&[pages[number * 37 % pages.len()].clone()]).await.unwrap();
+    }
+    put("new", noise(256 << 10)).await.expect("no room came back");
+}
+
+/// H1543. A fleet takes a machine over, or drops its checkpoints, before it deletes it.
+#[tokio::test]
+async fn a_full_disk_takes_a_long_record_that_has_no_pages_and_a_long_lease() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::on_disk_of(dir.path(), 16);
+    let store = server.client();
+    let put = async |key: &str, body| store.put(key, body, Condition::None).await;
+    let entry = |pages: usize, record: u32| {
+        let footer = [&[0; 32], &record.to_le_bytes()[..], b"ROO"].concat();
+        vec![noise(pages * 4096 + record as usize), footer.into(), "2".into()]
+    };
+    put("lease", vec![noise(100)]).await.unwrap();
+    let mut count = 0;
+    for pages in [64, 1] {
+        while put(&format!("k{count}"), entry(pages, 100)).await.is_ok() {
+            count += 1;
+        }
+    }
+    for record in [5000, 50_000] {
+        put(&format!("record{record}"), entry(0, record)).await.expect("a record was refused");
+    }
+    put("lease", vec![noise(9000)]).await.expect("a renewal was refused");
+    assert!(put("pages", entry(1, 5000)).await.is_err());
 }

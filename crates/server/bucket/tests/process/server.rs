@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use roost_store::S3Backend;
@@ -34,6 +34,30 @@ impl Server {
         let script = format!(r#"mount -t tmpfs -o size={mib}m none "$0" && exec "$@""#);
         command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(dir).arg(BINARY);
         Self::start_as(command, dir, &[])
+    }
+
+    /// The same with ext4, which needs root.
+    pub fn on_ext4_of(dir: &Path, mib: usize) -> Self {
+        let mut command = Command::new("unshare");
+        let script = format!(
+            r#"mount -t tmpfs none "$0" && mke2fs -q -t ext4 -b 4096 -m 0 "$0/disk" {mib}m >&2 &&
+               mount -o loop "$0/disk" "$0" && exec "$@""#
+        );
+        command.args(["--mount", "sh", "-c", &script]).arg(dir).arg(BINARY);
+        Self::start_as(command, dir, &[])
+    }
+
+    /// Each of its writes to a file, and each sync, becomes a line of `trace`.
+    pub fn traced(dir: &Path, trace: &Path) -> Self {
+        let mut command = Command::new("strace");
+        command.args(["-D", "-f", "-e", "trace=pwrite64,pwritev,fdatasync", "-o"]);
+        command.arg(trace).arg(BINARY);
+        Self::start_as(command, dir, &[])
+    }
+
+    /// Its disk as it sees that, which may be one from [`Self::on_disk_of`].
+    pub fn view_of(&self, dir: &Path) -> PathBuf {
+        format!("/proc/{}/root{}", self.child.id(), dir.display()).into()
     }
 
     fn start_as(mut command: Command, dir: &Path, flags: &[&str]) -> Self {
