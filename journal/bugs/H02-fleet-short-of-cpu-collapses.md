@@ -89,7 +89,8 @@ Each of these was seen to fail with its part of the fix taken out.
 | `a_host_that_lags_gives_a_handshake_longer` | |
 | `with_privilege_it_has_the_priority_and_the_usual_slice`, for L22's last change | |
 
-The reproduction stuck/slow-host-holds-a-request-for-ever can no longer be set up, since its slow owner does not begin to resign.
+The reproduction stuck/slow-host-holds-a-request-for-ever slows a host's main thread. Since `9c728c13`, which `4f9b157d` has, that thread only starts guests, so the owner is not slow and rightly does not resign.
+With the serving thread slowed instead, the owner resigns, and the request is refused after 2.7 s.
 `lookups_that_follow_each_other_end_at_the_deadline_or_when_the_host_is_short_of_cpu` stands in for it. It drives the same loop, and allows 10 s where that allowed 20.
 
 The rest of `lagging.rs` guards the failovers, and passes without the fix too. With every host lagging by 100 ms, a dead

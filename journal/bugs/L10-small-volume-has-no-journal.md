@@ -56,4 +56,4 @@ closes that: the same steps now keep all five, and after `e2fsck` and a reboot t
 No test in CI has an older image, so the whole path was checked only on real processes.
 
 Left: under an older image, a filesystem of 8 MiB or more that a user made without a journal is still mounted for
-writing.
+writing ([L1541](L1541-old-init-overwrites-a-volume.md)).

@@ -60,4 +60,4 @@ power cut after the format left a clean filesystem. By reading, an import keeps 
 judges, a restore does not touch the volume, and nothing commits a volume while a format is handed to it. Nothing broke.
 
 The two mixtures of releases under "Cost" remain. A host does not know which init it is booting, and could
-protect an older one only by showing every guest false bytes in a volume that has data.
+protect an older one only by showing every guest false bytes in a volume that has data. The older one is [L1541](L1541-old-init-overwrites-a-volume.md).

@@ -41,6 +41,9 @@ These were tried on real processes, unless the row names the simulator. No argum
 | Id | The limit | Outcome |
 | --- | --- | --- |
 | LB1 | Deleting a cache can cost unsaved state. | Not reproduced, and the document is corrected. A Linux guest kept 60 MiB of new memory and files in three runs, one of which truncated the cache first. The test is `deleting_a_cache_costs_a_running_guest_nothing_that_is_unsaved`. |
+| L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Reproduced and fixed (L1540). |
+| L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Reproduced with an image of format 2, and not with one of format 5. It is open (L1541). |
+| W58's rest | An export takes an equal catalog for its own. | Reproduced in virtual time, and fixed (W58). |
 | W5's rest | `fsck` passes a log that it has not checked. | Reproduced and fixed (W1370). |
 | H21's rest | The command line waits on a stopped host. | Reproduced, and fixed for reads (H1371). Other calls wait, since they could still take effect. |
 | W8c's rest | Two backslashes from curl are taken as one. | Reproduced and fixed (W1372). |
@@ -97,12 +100,9 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | --- | --- | --- |
 | LM6 | After an upgrade of QEMU or of microcode, sleepers boot. Their memory is kept as a checkpoint. | Name a processor by default, and run the old QEMU beside the new. A try needs KVM or two QEMUs. |
 | LM7, K28 | A crash after a write to a volume costs the processes. Other ways to lose them are fixed (L623, L624, L627, L629) or open (L853). | Save memory with each write to a volume, at a great cost to each fsync. |
-| L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Have the host supply init at each boot. |
-| L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Sync the batch's mark before answering, which doubles the syncs. |
 | Part of LM30 | One tenant can use up a host's budget for unknown names. | Share out that budget. |
 | W46's rest | An upload that is cut after an early 2xx is reset with `NO_ERROR`. | Have hyper name another reason. |
 | W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |
-| W58's rest | An export takes an equal catalog for its own. Nothing is lost. | Put a random id in each catalog. |
 | P17's rest | An SDK that attaches twice gets output twice. | None is known, for W3's reason. |
 | LM19, S9, P19 | Deleted pages stay in packs that forks read, and in backups. | Rewrite shared packs. |
 | S2's rest | A panic in shared code ends the host. One in a call or a pull no longer does (H501). | Parse guests' traffic in another process. |
