@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 676: 631 fixed, 3 partly fixed, 34 open, 8 assumed.
+There are 682: 635 fixed, 3 partly fixed, 36 open, 8 assumed.
 
 ## Lost data
 
@@ -129,6 +129,8 @@ There are 676: 631 fixed, 3 partly fixed, 34 open, 8 assumed.
 | L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |
 | L1255 | [`roost cp m:file /dev/stdout >> log` emptied the log](L1255-cp-to-stdout-empties-a-log.md) | fixed |  |
 | L1350 | [A change was never told if its writer was superseded before it heard of the landing](L1350-superseded-writer-never-tells.md) | fixed |  |
+| L1540 | [After a power cut, one rotten bit made `roost bucket` drop its last batch](L1540-power-cut-and-rot-drop-a-batch.md) | fixed |  |
+| L1541 | [A machine whose image is of format 2 or older can overwrite its volume as it boots](L1541-old-init-overwrites-a-volume.md) | open |  |
 | L1570 | [A broken tunnel's bytes arrived 20 s later](L1570-broken-tunnel-delivers-late.md) | fixed |  |
 
 ## Security
@@ -509,7 +511,11 @@ There are 676: 631 fixed, 3 partly fixed, 34 open, 8 assumed.
 | H1371 | [The command line's reads waited on a stopped host, though it knew of others](H1371-read-waits-on-a-stopped-host.md) | fixed |  |
 | H1375 | [One object that the store throttles for ever keeps a restarted fleet unhealthy](H1375-one-throttled-object-keeps-hosts-unready.md) | open |  |
 | H1420 | [A job that kept printing held its command for a minute](H1420-printing-job-holds-its-command.md) | fixed |  |
-| H1440 | [A fleet on a nearly full `roost bucket` can be unable to delete machines](H1440-nearly-full-bucket-refuses-deletes.md) | open |  |
+| H1440 | [A fleet on a nearly full `roost bucket` could be unable to delete machines](H1440-nearly-full-bucket-refuses-deletes.md) | fixed |  |
+| H1542 | [On a nearly full ext4, a `roost bucket` that ran as root held up small writes](H1542-full-ext4-holds-up-renewals.md) | fixed |  |
+| H1543 | [A full `roost bucket` took a long record for pages, so its machine could not be deleted](H1543-full-bucket-takes-a-long-record-for-pages.md) | fixed |  |
+| H1544 | [A machine whose flush a full bucket refuses cannot be deleted](H1544-delete-waits-behind-a-refused-flush.md) | open |  |
+| H1545 | [A host whose cache disk has failed exits at a reload, and cannot start again](H1545-host-cannot-start-on-a-failed-cache-disk.md) | open |  |
 
 ## Other broken promises
 
