@@ -1,6 +1,6 @@
-# H1545. A host whose cache disk has failed exits at a reload, and cannot start again
+# H1545. A host whose cache disk had failed exited at a reload, and could not start again
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the operator's tools.
 
@@ -12,8 +12,16 @@ The cache's disk became read-only, and the host served on. At the next restart i
 
 ## Cause
 
-A running cache does without its file, but opening one fails if no file can be made.
+A running cache does without its file, but opening one failed if no file could be made.
 
-## Known issue
+## Fix
 
-A host whose cache disk takes no file serves on, but exits with 1 at a restart in place and at every later start. Replace the disk first, or give it another `--cache`. `testing/blackbox/known-bugs/run H1545` shows it.
+The host logs an error, and starts with the cache in memory. It uses the disk once that takes a file.
+
+## Test
+
+`a_cache_opens_on_a_disk_that_takes_no_file_and_uses_it_once_it_does` failed without the fix.
+
+## Cost
+
+A `--cache` that the host may not write no longer stops its start. The log and `roost doctor` tell of it.

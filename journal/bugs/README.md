@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 682: 635 fixed, 3 partly fixed, 36 open, 8 assumed.
+There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
 
 ## Lost data
 
@@ -515,7 +515,7 @@ There are 682: 635 fixed, 3 partly fixed, 36 open, 8 assumed.
 | H1542 | [On a nearly full ext4, a `roost bucket` that ran as root held up small writes](H1542-full-ext4-holds-up-renewals.md) | fixed |  |
 | H1543 | [A full `roost bucket` took a long record for pages, so its machine could not be deleted](H1543-full-bucket-takes-a-long-record-for-pages.md) | fixed |  |
 | H1544 | [A machine whose flush a full bucket refuses cannot be deleted](H1544-delete-waits-behind-a-refused-flush.md) | open |  |
-| H1545 | [A host whose cache disk has failed exits at a reload, and cannot start again](H1545-host-cannot-start-on-a-failed-cache-disk.md) | open |  |
+| H1545 | [A host whose cache disk had failed exited at a reload, and could not start again](H1545-host-cannot-start-on-a-failed-cache-disk.md) | fixed |  |
 
 ## Other broken promises
 

@@ -110,17 +110,13 @@ impl Disk {
 impl FileMedium {
     pub fn open(config: &CacheConfig, calendar: Calendar) -> io::Result<Self> {
         let folder = Folder::new(&config.dir, &config.host);
-        // That may be damage, which must not cost the host; or a slip, which must not cost the
-        // file.
-        let open = if config.dir.is_file() {
-            let cache = config.dir.display();
-            tracing::error!(%cache, "not a directory; going without a cache on disk");
-            None
-        } else {
-            let inherited =
-                folder.inherit().and_then(|it| CacheFile::new(it, config.max_bytes).ok());
-            Some(Arc::new(inherited.map_or_else(|| CacheFile::new(folder.create()?, 0), Ok)?))
-        };
+        let inherited = folder.inherit().and_then(|it| CacheFile::new(it, config.max_bytes).ok());
+        let open = inherited.map_or_else(|| CacheFile::new(folder.create()?, 0), Ok);
+        let cache = config.dir.display();
+        let open = open
+            .inspect_err(|error| tracing::error!(%cache, %error, "going without a cache on disk"))
+            .ok()
+            .map(Arc::new);
         let disk = Disk {
             folder,
             calendar,

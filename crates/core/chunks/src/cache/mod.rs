@@ -67,7 +67,7 @@ struct Fallback {
 }
 
 impl Cache {
-    /// A cache on a disk. Fails if it cannot be written now.
+    /// A cache on a disk. While that takes no file, it keeps a little in memory.
     pub fn open(config: &CacheConfig) -> io::Result<Self> {
         let (cache, janitor) = Self::unattended(config, Calendar::new(config.keep))?;
         janitor.start(&cache)?;

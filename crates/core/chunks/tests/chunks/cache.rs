@@ -94,6 +94,21 @@ fn a_directory_that_cannot_be_made_is_made_up_for_in_memory_while_that_lasts() {
 }
 
 #[test]
+fn a_cache_opens_on_a_disk_that_takes_no_file_and_uses_it_once_it_does() {
+    run(async {
+        let (mut rig, scratch) = (Rig::new(), tempfile::tempdir().unwrap());
+        let (disk, dir) = (scratch.path().join("disk"), scratch.path().join("disk/cache"));
+        fs::write(&disk, b"in the way").unwrap();
+        let host = rig.host_with(Cache::on_disk(&dir, 1 << 24).unwrap());
+        assert!(wakes_warm(&sleeper(&mut rig, &host, "vole", 1).await, 1).await);
+
+        fs::remove_file(&disk).unwrap();
+        assert!(wakes_warm(&sleeper(&mut rig, &host, "wren", 1000).await, 1000).await);
+        assert!(fs::metadata(file_in(&dir)).unwrap().len() >= pages(200));
+    });
+}
+
+#[test]
 fn a_full_disk_makes_a_smaller_cache() {
     run(async {
         let (mut rig, medium) = (Rig::new(), MemoryMedium::default());
