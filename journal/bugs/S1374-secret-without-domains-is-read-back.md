@@ -16,7 +16,7 @@ By default a secret could go to any domain that a rule named.
 
 A secret that is made without `domains` records its giver, which is the token that gave its value. It goes nowhere until it has domains.
 The first call whose rules name it gives it theirs, by a conditional write, if that call is the giver's or the operator's. S701's rule holds from then on.
-The domains go into the field that 4f9b157d enforces too.
+The domains go into the field that 4f9b157d enforces too. Until then that field is an empty list, since a separate test showed that a rolled-back host dropped the giver and so freed the secret.
 
 While a host of 4f9b157d is in the fleet, secrets are made as that build makes them. It would accept a first rule and record nothing, and a new owner would then refuse the guest.
 Those secrets, and the ones that were stored before, are [S1520](S1520-earlier-secret-without-domains-goes-anywhere.md).
@@ -43,4 +43,4 @@ e2e `vault::a_secret_without_domains_gets_them_once_and_from_the_token_that_gave
 - A program gets 422 if it later sends such a secret to another domain, or if one token makes the secret and another first uses it. It must give `domains`.
 - A secret that is deleted and made again without `domains` is not sent by older rules until one of them is set again.
 - The first rule costs a write and a call to every host. The domains stay even if that call is then refused, as for a quota.
-- A first rule that is set through a host that was rolled back records nothing. New hosts refuse it until it is set again through one of them.
+- A host that was rolled back refuses a secret that still awaits its domains. If it rewrites one, that needs its value again, with its domains.

@@ -16,7 +16,7 @@ Any text that was not empty was a token.
 
 ## Fix
 
-A secret that is only a pair of quotes is empty, as it is for a shell or systemd. Quotes around a real token are kept, since its clients may have them too.
+A secret that is only quotes, spaces and semicolons is empty, as it is for a shell or systemd. Quotes around a real token are kept, since its clients may have them too.
 
 ## Test
 

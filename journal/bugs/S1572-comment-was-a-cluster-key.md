@@ -17,7 +17,7 @@ The guard against comments left out both of the cluster key's variables.
 
 ## Fix
 
-A key that begins with `#` and has a space is refused. The rule is narrower than that for tokens, since stored values need their very key:
+A key that begins with `#`, even after empty quotes, and has a space is refused. The rule is narrower than that for tokens, since stored values need their very key:
 a generated key may begin with `#`, and a comment after a real key does not make that easy to guess.
 
 ## Test

@@ -16,12 +16,15 @@ The meter counted every running guest, whether or not its host had a lease.
 
 ## Fix
 
-A guest's time with no lease is set aside. It counts once that same guest is claimed again, which shows that nobody else has run the machine.
+A guest's time with no lease is set aside. It counts once its machine is claimed again, which shows that nobody else has run it.
+
+A first fix waited for a sample that found the guest both running and claimed. A separate test showed that it dropped the whole outage if the guest was paused or saved at once.
 
 ## Test
 
-`a_host_that_is_cut_off_does_not_bill_a_machine_that_another_has_taken_over`, and `a_guest_that_runs_through_an_outage_is_billed_for_all_of_it`.
+`a_host_that_is_cut_off_does_not_bill_a_machine_that_another_has_taken_over`, `a_guest_that_runs_through_an_outage_is_billed_for_all_of_it`
+and `a_guest_that_is_saved_as_soon_as_an_outage_ends_is_billed_for_the_outage`.
 
 ## Cost
 
-A guest that ends before its host has a lease again is not billed for that time, in which it answered nobody.
+A guest whose machine is taken over is not billed for its time with no lease, in which it answered nobody.

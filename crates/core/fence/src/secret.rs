@@ -35,8 +35,8 @@ pub struct Secret<M = Pairs> {
     pub version: u64,
     /// The only domains that it may be sent to, if it is limited.
     pub domains: Option<Vec<Domain>>,
-    /// Who gave its value, for as long as it awaits its domains. Until then it is sent nowhere. One that has
-    /// neither this nor `domains` is from an earlier build, or was made beside one, and may go anywhere.
+    /// Who gave its value, for as long as it awaits its domains. Until then those are empty, so it is
+    /// sent nowhere even if an earlier build drops this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub giver: Option<String>,
     /// If it has this, a rule must give it, and the name is not enough.

@@ -39,14 +39,17 @@ pub unsafe fn tidy() -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Whether a file of settings may leave this where it gives no value.
+fn is_padding(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '"' | '\'' | ';' | '\u{feff}')
+}
+
 fn tidied<'a>(name: &str, value: &'a str) -> anyhow::Result<&'a str> {
     if name.starts_with(CLUSTER_KEY) {
         // A generated key may begin with `#`, but has no space. Stored values need that very key.
-        let is_comment = |line: &str| line.starts_with('#') && line.contains(' ');
-        ensure!(
-            !value.lines().map(str::trim).any(is_comment),
-            "{name} has a `#` comment for a key"
-        );
+        let is_comment = |line: &str| line.starts_with('#') && line.trim().contains(' ');
+        let has_comment = value.lines().map(|it| it.trim_start_matches(is_padding)).any(is_comment);
+        ensure!(!has_comment, "{name} has a `#` comment for a key");
     }
     if SECRETS.contains(&name) {
         let secret = roost_types::one_line(value).trim();
@@ -60,7 +63,7 @@ fn tidied<'a>(name: &str, value: &'a str) -> anyhow::Result<&'a str> {
             "{name} has a `#` comment in it"
         );
         // Docker keeps the quotes of `ROOST_TOKEN_ALSO=""`.
-        Ok(if matches!(secret, "\"\"" | "''") { "" } else { secret })
+        Ok(if secret.chars().all(is_padding) { "" } else { secret })
     } else if name != CLUSTER_KEY && (name.starts_with("ROOST_") || name.starts_with("AWS_")) {
         Ok(roost_types::one_line(value))
     } else {
@@ -95,7 +98,7 @@ mod tests {
     /// S1571.
     #[test]
     fn empty_quotes_are_no_token() {
-        for value in ["\"\"", "''", "\"\"\r\n"] {
+        for value in ["\"\"", "''", "\"\"\r\n", "\" \"", "\"\";"] {
             assert_eq!(tidied("ROOST_TOKEN_ALSO", value).unwrap(), "");
         }
     }
@@ -104,7 +107,13 @@ mod tests {
     #[test]
     fn a_comment_is_not_taken_for_a_cluster_key() {
         for name in [CLUSTER_KEY, "ROOST_CLUSTER_KEY_ALSO"] {
-            for value in [" # set this in a rotation", "#set this\r", "abc\n# the old key"] {
+            for value in [
+                " # set this in a rotation",
+                "#set this\r",
+                "abc\n# the old key",
+                "\"\" # none yet",
+                "\u{feff}# a key",
+            ] {
                 assert!(tidied(name, value).is_err(), "{value}");
             }
             for value in ["#a9$x", "abc # ours"] {

@@ -258,16 +258,12 @@ impl Connection {
     ) {
         let _end_guard = EndGuard(self);
         let (reader, writer) = tokio::io::split(stream);
-        let given_up = async {
-            self.keepalive_failure(socket.as_ref()).await;
-            socket.iter().for_each(SocketHandle::reset_at_close);
-        };
         // Reading comes first, so that a request is not written to a host that has hung up.
         let outcome = tokio::select! {
             biased;
             outcome = self.read(reader, on_request) => outcome,
             outcome = self.write(writer, socket.as_ref()) => outcome,
-            () = given_up => Err(io::Error::other("the peer does not answer pings")),
+            () = self.keepalive_failure(socket.as_ref()) => Err(io::Error::other("the peer does not answer pings")),
         };
         if let Err(error) = outcome {
             tracing::debug!(%error, "a connection to a peer ended");
@@ -547,27 +543,49 @@ mod tests {
         }
     }
 
-    /// L1570.
-    #[tokio::test(start_paused = true)]
+    /// L1570. To drop the socket is all that a host does when it gives a peer up, exits or is killed.
+    #[tokio::test]
     async fn what_was_sent_to_a_peer_that_was_given_up_does_not_arrive_when_the_cut_ends() {
-        let env = Env::new(roost_types::TokioTimeRuntime::seeded(1));
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        for is_shut_down in [false, true] {
+            let (mut socket, handle) =
+                OutboundSocket::connect(listener.local_addr().unwrap()).await.unwrap();
+            let mut peer = socket2::Socket::from(listener.accept().unwrap().0);
+            let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+            peer.attach_filter(&[drop_all]).unwrap();
+            handle.expect_stream(true);
+            socket.write_all(b"message").await.unwrap();
+            if is_shut_down {
+                socket.shutdown().await.unwrap();
+            }
+            drop(socket);
+
+            peer.detach_filter().unwrap();
+            // The kernel retransmits after 200 ms.
+            let wait = Duration::from_secs(if is_shut_down { 60 } else { 2 });
+            peer.set_read_timeout(Some(wait)).unwrap();
+            let read = std::io::Read::read(&mut peer, &mut [0; 16]);
+            assert_eq!(read.ok(), is_shut_down.then_some(7));
+        }
+    }
+
+    /// The reset is lost in the cut, so only the kernel's probe can find out.
+    #[tokio::test]
+    async fn a_peer_soon_notices_a_connection_that_was_given_up_during_a_cut() {
+        let listener = crate::socket::listen_for_peers(([127, 0, 0, 1], 0).into()).unwrap();
         let (mut socket, handle) =
             OutboundSocket::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut peer = socket2::Socket::from(listener.accept().unwrap().0);
+        let mut peer = listener.accept().await.unwrap().0;
         let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
-        peer.attach_filter(&[drop_all]).unwrap();
+        socket2::SockRef::from(&peer).attach_filter(&[drop_all]).unwrap();
         handle.expect_stream(true);
         socket.write_all(b"message").await.unwrap();
-        let connection = Connection::new(env.clone(), Some(PeerClock::new(env.now(), env.now())));
-        connection.state.lock().streams = 1;
-        connection.run(socket, Some(handle), drop).await;
+        drop(socket);
+        tokio::time::sleep(Duration::from_secs(1)).await;
 
-        peer.detach_filter().unwrap();
-        // The kernel would retransmit after 200 ms.
-        peer.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
-        let read = std::io::Read::read(&mut peer, &mut [0; 16]);
-        assert!(read.is_err(), "{read:?}");
+        socket2::SockRef::from(&peer).detach_filter().unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(20), peer.read_u8()).await;
+        assert!(read.expect("the connection is still open").is_err());
     }
 
     /// Whether a stream to a stopped peer ends within so many `turns`, which come 2.5 s apart.

@@ -135,7 +135,7 @@ impl PeerPort {
 }
 
 fn bind_both(address: SocketAddr) -> io::Result<(TcpListener, std::net::UdpSocket)> {
-    let tcp = socket::listen(address)?;
+    let tcp = socket::listen_for_peers(address)?;
     let udp = std::net::UdpSocket::bind(tcp.local_addr()?)?;
     Ok((tcp, udp))
 }

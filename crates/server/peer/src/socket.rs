@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use linux_raw_sys::ioctl::TIOCOUTQ;
 use parking_lot::{Mutex, MutexGuard};
@@ -31,6 +32,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     tune(&socket, STREAM_ACK_TIMEOUT_MS)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+/// The same for other hosts. One that gives a connection up in a cut sends a single reset, which is lost.
+/// So a quiet connection is probed sooner, since its streams keep their machines awake.
+pub(crate) fn listen_for_peers(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = listen(address)?;
+    sockopt::set_tcp_keepidle(&listener, TCP_KEEPALIVE_INTERVAL)?;
+    Ok(listener)
 }
 
 /// The next connection, however many attempts that takes.
@@ -87,15 +96,6 @@ impl SocketHandle {
         self.user_timeout_ms.store(timeout_ms, Relaxed);
     }
 
-    /// Has the close drop what the other end's kernel has not received. After a plain close this kernel
-    /// would go on sending it, and it could arrive long after its senders were told of the break.
-    pub fn reset_at_close(&self) {
-        let Some(stream) = self.stream.upgrade() else { return };
-        if let Err(error) = stream.lock().set_zero_linger() {
-            tracing::warn!(%error, "cannot reset a connection to a peer");
-        }
-    }
-
     /// Whether the other end's kernel has acknowledged all that was written. It does that however
     /// busy the process is that should read it.
     #[allow(unsafe_code)]
@@ -142,6 +142,10 @@ impl OutboundSocket {
         let (stream, wanted_ms) = (self.stream.lock(), self.wanted_ms.load(Relaxed));
         if wanted_ms != self.timeout_ms {
             sockopt::set_tcp_user_timeout(&*stream, wanted_ms)?;
+            // After a plain close, the kernel would go on sending for that long. A stream's bytes could
+            // then arrive well after their sender was told of the break, so its close is a reset.
+            let linger = (wanted_ms == STREAM_ACK_TIMEOUT_MS).then_some(Duration::ZERO);
+            sockopt::set_socket_linger(&*stream, linger)?;
             self.timeout_ms = wanted_ms;
         }
         Ok(Pin::new(stream))
@@ -184,6 +188,8 @@ impl AsyncWrite for OutboundSocket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream.lock()).poll_shutdown(cx)
+        let mut stream = self.stream.lock();
+        sockopt::set_socket_linger(&*stream, None)?;
+        Pin::new(&mut *stream).poll_shutdown(cx)
     }
 }

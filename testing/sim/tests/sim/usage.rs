@@ -423,3 +423,19 @@ fn a_guest_that_runs_through_an_outage_is_billed_for_all_of_it() {
         assert!((-3000..=3000).contains(&extra_ms), "{extra_ms} ms");
     });
 }
+
+#[test]
+fn a_guest_that_is_saved_as_soon_as_an_outage_ends_is_billed_for_the_outage() {
+    scenario_times(4, hosts(1), async |world| {
+        fill(world, 1).await;
+        let (host, machine) = (world.hosts().remove(0), name("m0"));
+        count(world, &machine).await.expect("all is well");
+        let outage = world.break_bucket(bucket(None, Symptom::Refused));
+        world.pass_ms(30_000).await;
+        drop(outage);
+        while world.call(Ask::Suspend.of(&machine)).await.is_err() {}
+        world.pass_ms(60_000).await;
+        let awake_ms = usage(&host).await.expect("all is well").spent.awake_ms;
+        assert!(awake_ms >= 28_000, "{awake_ms} ms");
+    });
+}

@@ -18,7 +18,7 @@ use tokio::sync::futures::Notified;
 use tokio_util::sync::CancellationToken;
 
 use super::disks::Spaces;
-use super::ownership::{Claim, Ownership};
+use super::ownership::{Claim, ClaimWatch, Ownership};
 use super::suspension::Suspension;
 use crate::admission::{Access, ExpiringPermit};
 use crate::calls::RouteError;
@@ -189,6 +189,10 @@ impl RequestGate {
 
     pub fn disk_in_use(&self) -> roost_chunks::InUse {
         self.spaces.disk.in_use()
+    }
+
+    pub fn watch_claim(&self) -> ClaimWatch {
+        ClaimWatch(self.ownership.clone())
     }
 
     pub fn is_claimed_under(&self, lease: &Lease) -> bool {

@@ -51,6 +51,7 @@ pub(crate) use dormant::CleanupDue;
 pub use gate::{Permit, Wake};
 pub(crate) use log_writer::checkpoints_of;
 pub(crate) use message::Preconditions;
+pub(crate) use ownership::ClaimWatch;
 pub(crate) use restorable::overtaken;
 pub use suspension::Suspension;
 pub(crate) use table::Machines;

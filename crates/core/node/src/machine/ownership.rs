@@ -46,6 +46,25 @@ pub(super) struct Ownership {
     pub is_over: AtomicBool,
 }
 
+/// Follows a machine's claim through new leases, whatever becomes of its guest.
+pub struct ClaimWatch(pub(super) Arc<Ownership>);
+
+impl ClaimWatch {
+    /// Whether its lease is live, so that no other host has run the machine since this one first claimed it.
+    pub fn is_live(&self) -> bool {
+        self.0.claim.lock().lease.is_live()
+    }
+
+    /// Whether the host has let go of the machine, and so will not claim it again.
+    pub fn is_abandoned(&self) -> bool {
+        Arc::strong_count(&self.0) == 1
+    }
+
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl Ownership {
     pub fn claim(&self) -> Claim {
         self.claim.lock().clone()

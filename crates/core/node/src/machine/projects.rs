@@ -5,6 +5,7 @@ use std::sync::Arc;
 use roost_driver::Guest;
 use roost_types::{Code, Name, ProjectId, Settings};
 
+use super::ownership::ClaimWatch;
 use super::table::Machines;
 use crate::calls::RouteError;
 
@@ -13,20 +14,22 @@ pub struct RunningGuest {
     pub name: Name,
     pub project: Name,
     pub guest: Arc<dyn Guest>,
-    /// Whether it is claimed under a live lease. If not, another host may be running the machine.
-    pub is_owned: bool,
+    pub claim: ClaimWatch,
 }
 
 impl Machines {
     /// Each running machine that belongs to a project, with that project and its guest.
     pub fn running_for_projects(&self) -> Vec<RunningGuest> {
-        let lease = self.live_lease().ok();
         let describe = |name: Name| {
             let status = self.status(&name)?;
             let project = status.record?.machine()?.profile.project.clone()?;
             let gate = status.gate?;
-            let is_owned = lease.as_ref().is_some_and(|it| gate.is_claimed_under(it));
-            Some(RunningGuest { name, project, guest: gate.guest.clone(), is_owned })
+            Some(RunningGuest {
+                name,
+                project,
+                guest: gate.guest.clone(),
+                claim: gate.watch_claim(),
+            })
         };
         self.unsaved().into_iter().filter_map(describe).collect()
     }

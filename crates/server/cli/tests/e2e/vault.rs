@@ -171,6 +171,7 @@ async fn a_secret_without_domains_gets_them_once_and_from_the_token_that_gave_it
             (&other, change(json!({"domains": ["echo.test"]})), 422, json!([])),
             (&other, change(json!({})), 200, json!([])),
             (&other, send_to("echo.test"), 422, json!([])),
+            (&keeper, change(json!({"value": "next", "domains": []})), 200, json!([])),
             (&keeper, set_header("b.test", "X-Key", &half_good), 422, json!([])),
             (&keeper, send_to("a.test"), 200, json!(["a.test"])),
             (&other, send_to("a.test"), 200, json!(["a.test"])),

@@ -60,7 +60,6 @@ impl<M> From<roost_fence::secret::Secret<M>> for Secret {
         let roost_fence::secret::Secret { name, version, created_unix_ms, updated_unix_ms, .. } =
             stored;
         let domains = stored.domains.map(|all| all.iter().map(ToString::to_string).collect());
-        let domains = domains.or(stored.giver.map(|_| Vec::new()));
         Self { name, domains, version, created_unix_ms, updated_unix_ms }
     }
 }

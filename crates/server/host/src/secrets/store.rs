@@ -117,7 +117,7 @@ impl Vault {
             },
             name: name.to_string(),
             id: hex::encode(&id[..8]),
-            domains,
+            domains: domains.or(awaits_domains.then(Vec::new)),
             giver: awaits_domains.then(|| caller_of(node)),
             value: self.encrypt_value(&key, changes.value.as_deref().unwrap_or_default()).await?,
             version: 1,
@@ -167,9 +167,10 @@ impl Vault {
             let last = last.ok_or_else(|| name.not_found())?;
             if let (None, Some(new)) = (&value, &domains) {
                 check_giver(node, &last)?;
-                last.domains.as_ref().map_or(Ok(()), |old| check_narrows(old, new))?;
+                let old = last.domains.as_ref().filter(|_| last.giver.is_none());
+                old.map_or(Ok(()), |old| check_narrows(old, new))?;
             }
-            let giver = last.giver.filter(|_| domains.is_none());
+            let giver = last.giver.filter(|_| domains.as_ref().is_none_or(Vec::is_empty));
             Ok(Some(Secret {
                 version: last.version + u64::from(value.is_some()),
                 value: value.clone().unwrap_or(last.value),
@@ -322,7 +323,7 @@ pub(super) fn check_giver(node: &Node, secret: &Secret) -> Result<()> {
 /// Refuses to send `secret` to a domain that is not its own.
 pub(super) fn check_domain(secret: &Secret, domain: &Domain) -> Result<()> {
     let why = match &secret.domains {
-        None if secret.giver.is_some() => {
+        _ if secret.giver.is_some() => {
             "has no domains yet: give it some, or set the machine's headers again".into()
         }
         Some(all) if !all.iter().any(|it| it.covers(domain)) => format!(

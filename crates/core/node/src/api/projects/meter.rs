@@ -3,11 +3,10 @@
 //! It samples, so neither a request nor a wake does anything for it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_driver::Guest;
 use roost_fence::FenceError;
 use roost_fence::usage::{Held, HostUsage, Spent};
 use roost_store::Class;
@@ -16,6 +15,7 @@ use roost_types::{IncarnationId, Name, Result};
 
 use super::Node;
 use super::holdings::OwnList;
+use crate::machine::ClaimWatch;
 use crate::tuning::api::{LAST_USAGE_WRITTEN_WITHIN, USAGE_SAMPLED_EVERY, USAGE_WRITTEN_EVERY};
 
 /// Only hosts of one name add to one record.
@@ -23,9 +23,33 @@ const ADDITIONS_REMEMBERED: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Meter {
+    /// By machine.
+    unsettled: Mutex<BTreeMap<Name, Unsettled>>,
     /// What has been used since the last addition was begun.
     fresh: Mutex<BTreeMap<Name, Spent>>,
     writer: tokio::sync::Mutex<Writer>,
+}
+
+/// What a guest has used since its claim was last seen to be live. It may yet turn out that another host
+/// has run the machine meanwhile, and has counted that time.
+struct Unsettled {
+    project: Name,
+    spent: Spent,
+    claim: ClaimWatch,
+}
+
+impl Meter {
+    /// Counts what was used under the claims that are live, and drops what was under those that were lost.
+    fn settle(&self) {
+        self.unsettled.lock().retain(|_, it| {
+            // A claim that has been abandoned is not renewed, so this is asked first.
+            let (is_abandoned, is_live) = (it.claim.is_abandoned(), it.claim.is_live());
+            if is_live {
+                *self.fresh.lock().entry(it.project.clone()).or_default() += it.spent;
+            }
+            !is_live && !is_abandoned
+        });
+    }
 }
 
 #[derive(Default)]
@@ -60,9 +84,6 @@ impl Node {
 
     async fn sample_usage(&self) {
         let mut last = self.env().now();
-        // A guest's time with no lease counts only once it has been claimed again. Until then, it may turn
-        // out that another host has run the machine, and has counted that time.
-        let mut unbilled = BTreeMap::<Name, (Weak<dyn Guest>, Duration)>::new();
         loop {
             self.env().sleep(USAGE_SAMPLED_EVERY).await;
             self.note_missing_hosts();
@@ -71,28 +92,29 @@ impl Node {
             let passed = (now - std::mem::replace(&mut last, now)).min(5 * USAGE_SAMPLED_EVERY);
             let mut counted = self.host.counted_cpu_ms.lock();
             counted.retain(|_, (guest, _)| guest.strong_count() > 0);
-            unbilled.retain(|_, (guest, _)| guest.strong_count() > 0);
+            let meter = &self.state.projects.meter;
             for running in self.local().machines.running_for_projects() {
                 let (name, guest) = (running.name, running.guest);
                 let (ms, this) = (|time: Duration| time.as_millis() as u64, Arc::downgrade(&guest));
-                let earlier = unbilled.remove(&name).filter(|it| it.0.ptr_eq(&this));
-                let awake = passed + earlier.map_or(Duration::ZERO, |it| it.1);
-                if !running.is_owned {
-                    unbilled.insert(name, (this, awake));
-                    continue;
-                }
                 let before =
                     counted.get(&name).filter(|it| it.0.ptr_eq(&this)).map_or(0, |it| it.1);
                 let cpu_ms = guest.usage().map_or(0, |it| ms(it.cpu_time)).saturating_sub(before);
-                counted.insert(name, (this, before + cpu_ms));
-                let mut fresh = self.state.projects.meter.fresh.lock();
-                *fresh.entry(running.project).or_default() += Spent { awake_ms: ms(awake), cpu_ms };
+                counted.insert(name.clone(), (this, before + cpu_ms));
+                let (claim, mut spent) = (running.claim, Spent { awake_ms: ms(passed), cpu_ms });
+                let mut unsettled = meter.unsettled.lock();
+                if let Some(earlier) = unsettled.remove(&name).filter(|it| it.claim.is_same(&claim))
+                {
+                    spent += earlier.spent;
+                }
+                unsettled.insert(name, Unsettled { project: running.project, spent, claim });
             }
+            meter.settle();
         }
     }
 
     /// Adds all that this host has yet to record, as it exits.
     pub async fn write_last_usage(&self) {
+        self.state.projects.meter.settle();
         let writing = async {
             // The first write may only repeat an addition that was in doubt.
             let mut writes =
