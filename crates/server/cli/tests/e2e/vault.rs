@@ -220,6 +220,7 @@ async fn with_an_earlier_secret(lab: &Lab) -> Client {
         serde_json::from_slice(&lab.store.get(key, Part::Whole).await.unwrap().bytes).unwrap();
     record["v1"].as_object_mut().unwrap().remove("checksum");
     record["v1"]["secret"].as_object_mut().unwrap().remove("giver");
+    record["v1"]["secret"]["domains"] = Value::Null;
     lab.store.put(key, vec![record.to_string().into()], Condition::None).await.unwrap();
     another_token(&lab.client(0), "acme").await
 }
