@@ -306,8 +306,14 @@ impl ServerHandler for Tools {
         context: RequestContext<RoleServer>,
     ) -> Result<CallToolResponse, ErrorData> {
         self.began.cancel();
+        // Only `run` has more to do once it is cancelled. Any other tool might otherwise act much later.
+        let cancel =
+            if request.name == "run" { CancellationToken::new() } else { context.ct.clone() };
         let call = contain_call_async(ROUTER.call(ToolCallContext::new(self, request, context)));
-        call.await.map_err(|error| ErrorData::internal_error(error.message, None))?
+        let outcome = cancel.run_until_cancelled(call).await;
+        let outcome =
+            outcome.ok_or_else(|| ErrorData::internal_error("the call was cancelled", None))?;
+        outcome.map_err(|error| ErrorData::internal_error(error.message, None))?
     }
 }
 

@@ -144,7 +144,8 @@ impl Builder {
         Ok(())
     }
 
-    async fn await_agent(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
+    /// Runs a command in `guest`, which waits for its `/etc/rc.ready`.
+    pub async fn await_agent(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
         let ran = timeout(COMMAND_TIMEOUT, run_a_command(guest));
         self.during(async { ran.await.context("its agent does not answer")? }).await
     }

@@ -18,13 +18,15 @@ const META_GROUPS: u64 = 0x10;
 const WIDE_NUMBERS: u64 = 0x80;
 /// The flag of a group that has never had a file's block, and so has no bitmap.
 const NEVER_USED: u64 = 0x2;
-const GROUP_BLOCKS: u64 = 8 * PAGE_BYTES as u64;
+/// A group's bitmap is one block. Some small filesystems have smaller groups.
+const MAX_GROUP_BLOCKS: u64 = 8 * PAGE_BYTES as u64;
 const DAMAGED: &str = "its root filesystem is damaged";
 
 /// A filesystem that nothing writes to. A build's steps may have put anything on its disk.
 pub struct Frozen<'a> {
     disk: &'a Space,
     blocks: u64,
+    group_blocks: u64,
     descriptor_bytes: usize,
     /// From this block of descriptors on, each is in the first group that it describes.
     first_scattered: u64,
@@ -40,15 +42,17 @@ impl<'a> Frozen<'a> {
         let descriptor_bytes = if has(WIDE_NUMBERS) { field(0xfe, 2) as usize } else { 32 };
         // A block and a cluster are each 1 KiB shifted by these.
         let has_pages = [field(0x18, 4), field(0x1c, 4)] == [2, 2];
-        let is_usual = field(0x20, 4) == GROUP_BLOCKS && matches!(descriptor_bytes, 32 | 64);
+        let group_blocks = field(0x20, 4);
+        let is_usual = (MAX_GROUP_BLOCKS / 8..=MAX_GROUP_BLOCKS).contains(&group_blocks)
+            && matches!(descriptor_bytes, 32 | 64);
         let blocks = field(0x4, 4);
         ensure!(has_pages && is_usual && FIRST_PAGE + blocks <= disk.pages(), DAMAGED);
         let first_scattered = if has(META_GROUPS) { field(0x104, 4) } else { u64::MAX };
-        Ok(Self { disk, blocks, descriptor_bytes, first_scattered })
+        Ok(Self { disk, blocks, group_blocks, descriptor_bytes, first_scattered })
     }
 
     pub fn groups(&self) -> u64 {
-        self.blocks.div_ceil(GROUP_BLOCKS)
+        self.blocks.div_ceil(self.group_blocks)
     }
 
     /// The pages of the disk that are free blocks of `group` and may have been written, in order.
@@ -57,16 +61,16 @@ impl<'a> Frozen<'a> {
         let (index, place) = (group / per_block, (group % per_block) as usize);
         let descriptors = match index == 0 || index < self.first_scattered {
             true => read(self.disk, 1 + index).await?,
-            false => read(self.disk, index * per_block * GROUP_BLOCKS).await?,
+            false => read(self.disk, index * per_block * self.group_blocks).await?,
         };
         // The largest disk needs only the low half of each number.
         let field = |at, length| number(&descriptors[place * self.descriptor_bytes..], at, length);
         if field(0x12, 2) & NEVER_USED != 0 {
             return Ok(Vec::new());
         }
-        let (bitmap, first) = (read(self.disk, field(0x0, 4)).await?, group * GROUP_BLOCKS);
+        let (bitmap, first) = (read(self.disk, field(0x0, 4)).await?, group * self.group_blocks);
         let is_free = |bit: &u64| bitmap[*bit as usize / 8] >> (bit % 8) & 1 == 0;
-        let bits = (0..GROUP_BLOCKS.min(self.blocks - first)).filter(is_free);
+        let bits = (0..self.group_blocks.min(self.blocks - first)).filter(is_free);
         let free = Vec::from_iter(bits.map(|bit| FIRST_PAGE + first + bit));
         ensure!(free.len() as u64 == field(0xc, 2), DAMAGED);
         Ok(free)

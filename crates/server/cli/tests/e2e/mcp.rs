@@ -122,3 +122,23 @@ async fn mcp_tries_a_connection_again_that_is_dropped_in_its_handshake() {
         () = drop_two => {}
     }
 }
+
+/// L1562.
+#[tokio::test]
+async fn mcp_does_not_send_a_call_that_was_cancelled_while_its_host_was_down() {
+    let kept = socket_at(0);
+    let address = kept.local_addr().unwrap();
+    let listen = || socket_at(address.port()).listen(1).unwrap();
+    let mut mcp = Mcp::start(&format!("http://{address}"), None).await;
+    let first = answer_one(listen());
+    tokio::join!(first, async { mcp.delete().await.unwrap() });
+
+    let tool = json!({"name": "delete_machine", "arguments": {"machine": "m"}});
+    mcp.send(json!({"jsonrpc": "2.0", "id": 99, "method": "tools/call", "params": tool})).await;
+    sleep(Duration::from_secs(1)).await;
+    let which = json!({"requestId": 99});
+    mcp.send(json!({"jsonrpc": "2.0", "method": "notifications/cancelled", "params": which})).await;
+    mcp.call("ping", json!({})).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(timeout(Duration::from_secs(5), listen().accept()).await.is_err());
+}

@@ -119,10 +119,14 @@ impl Build {
             Some(running) => running,
             None => {
                 let network = match action {
-                    Action::ReadDefaults | Action::Wipe => Network::Closed,
+                    Action::ReadDefaults => Network::Closed,
                     _ => Network::Open,
                 };
                 let guest = builder.boot_aside(MIN_STEPS_MEMORY_MIB, network).await?;
+                if matches!(action, Action::Wipe) {
+                    // It has begun `/etc/rc.local`, whose work would stay half done in the image.
+                    builder.await_agent(&*guest).await?;
+                }
                 (Agent { guest, log: self.log.clone() }, builder.disk())
             }
         };

@@ -317,3 +317,29 @@ async fn a_copy_from_the_context_keeps_hard_links_and_capabilities() {
     ];
     assert_shows(&lab, &table).await;
 }
+
+const FIRST_BOOT: &str = r"
+    printf '#!/bin/sh\n[ -d /db ] || { mkdir /db; sleep 10; touch /db/whole; }\n: >/dev/shm/up\n' >rc.local
+    printf '#!/bin/sh\nuntil [ -e /dev/shm/up ]; do sleep 1; done\n' >rc.ready";
+
+/// W1560.
+#[tokio::test]
+async fn a_wipe_that_boots_a_guest_of_its_own_waits_for_rc_ready() {
+    let lab = lab_with_context(FIRST_BOOT).await;
+    build_vole(&lab, "FROM base AS app\nCOPY --chmod=755 rc.* /etc/\nFROM app\nENV A=1", "").await;
+    assert_shows(&lab, &[("ls /db", "whole")]).await;
+}
+
+/// P1563.
+#[tokio::test]
+async fn steps_can_be_built_on_a_filesystem_whose_groups_are_small() {
+    let lab = lab_with_context("echo inside >file; tar -cf ../root.tar file").await;
+    succeeds(&mut lab.cli("image import small root.tar --disk-mib 420 --memory-mib 128")).await;
+    std::fs::write(lab.dir().join("Dockerfile"), "FROM small\nCOPY file /other").unwrap();
+    succeeds(&mut lab.cli("image build app -f Dockerfile context")).await;
+    succeeds(&mut lab.cli("create vole --image app")).await;
+    assert_eq!(
+        succeeds(&mut lab.cli("exec vole -- /.roost/bin/cat /other")).await.trim(),
+        "inside"
+    );
+}
