@@ -377,3 +377,31 @@ fn known_bug_an_event_that_a_crash_takes_before_its_tally_is_counted_nowhere() {
         assert_ne!(backlog.given_up, 0, "the figures say that nothing was lost");
     });
 }
+
+/// W1564.
+#[test]
+fn restarts_do_not_multiply_the_events_that_await_a_retry() {
+    scenario_times(2, hosts(4), async |world| {
+        let (receiver, vole) = (receive(world), name("vole"));
+        make(&world.hosts()[0], "not for vole").await;
+        world.call(create(2000).of(&vole)).await.expect("all is well");
+        world.call(Ask::Delete.of(&vole)).await.expect("all is well");
+        for _ in 0..6 {
+            for host in world.hosts() {
+                exit(world, &host).await;
+                let next = world.restart(&host);
+                assert!(world.until(seconds(10), || next.node().is_some()).await);
+                next.env.spawn(next.node().unwrap().deliver_events(receiver.clone()));
+                world.pass_ms(4000).await;
+            }
+        }
+        let clear = async |node: Node, name| node.update_webhook(&name, |it| it.url.clear()).await;
+        call(&world.hosts()[0], clear).await;
+        world.pass_ms(130_000).await;
+        let heard = receiver.heard.lock().of(&vole);
+        for kind in [Created, Deleted] {
+            let copies = heard.iter().filter(|&&it| it == kind).count();
+            assert!((1..=16).contains(&copies), "{copies} copies of {kind:?}");
+        }
+    });
+}

@@ -86,7 +86,9 @@ impl Deliveries {
                         left.events.len() as u32 - 1
                     })
                 };
-                let events = sender.undelivered(&self.log);
+                // Copies that were inherited from several objects would multiply at each restart.
+                let (mut events, mut seen) = (sender.undelivered(&self.log), BTreeSet::new());
+                events.retain(|event| seen.insert(event.id()));
                 by_webhook.insert(name, Vec::from_iter(events.into_iter().map(position)));
             }
             by_webhook.retain(|_, events| !events.is_empty());
