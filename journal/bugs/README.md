@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
+There are 693: 640 fixed, 3 partly fixed, 42 open, 8 assumed.
 
 ## Lost data
 
@@ -131,6 +131,7 @@ There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
 | L1350 | [A change was never told if its writer was superseded before it heard of the landing](L1350-superseded-writer-never-tells.md) | fixed |  |
 | L1540 | [After a power cut, one rotten bit made `roost bucket` drop its last batch](L1540-power-cut-and-rot-drop-a-batch.md) | fixed |  |
 | L1541 | [A machine whose image is of format 2 or older can overwrite its volume as it boots](L1541-old-init-overwrites-a-volume.md) | open |  |
+| L1562 | [`roost mcp` carried out a call long after it was cancelled](L1562-mcp-carried-out-a-cancelled-call.md) | fixed |  |
 | L1570 | [A broken tunnel's bytes arrived 20 s later](L1570-broken-tunnel-delivers-late.md) | fixed |  |
 
 ## Security
@@ -210,6 +211,7 @@ There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
 | S1550 | [An image kept the data of a file that its step had removed](S1550-image-keeps-a-removed-file.md) | fixed |  |
 | S1571 | [Two empty quotes were the operator's token](S1571-empty-quotes-were-a-token.md) | fixed |  |
 | S1572 | [A comment was taken for a cluster key](S1572-comment-was-a-cluster-key.md) | fixed |  |
+| S1613 | [An image keeps a removed file's data in blocks that `fallocate` has reserved](S1613-fallocate-keeps-a-removed-file.md) | open |  |
 
 ## Wrong answers
 
@@ -433,9 +435,15 @@ There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
 | W1556 | [A directory that `COPY` made in `/run` was lost](W1556-copy-loses-directories-in-run.md) | fixed |  |
 | W1557 | [An image lost the owners that its steps had given to `/run`](W1557-image-loses-its-owners-in-run.md) | fixed |  |
 | W1558 | [`COPY` from the context dropped hard links and capabilities](W1558-context-loses-hard-links-and-capabilities.md) | fixed |  |
+| W1560 | [A build's wipe cut `/etc/rc.local` off](W1560-wipe-cut-off-rc-local.md) | fixed |  |
+| W1561 | [A build can leave the work of `/etc/rc.local` half done in its image](W1561-build-cuts-off-rc-local.md) | open |  |
+| W1564 | [Restarts multiplied a failing webhook's events](W1564-restarts-multiplied-waiting-events.md) | fixed |  |
 | W1573 | [The copy of a deleted volume was not billed](W1573-copy-of-a-deleted-volume-was-not-billed.md) | fixed |  |
 | W1574 | [A host that was cut off billed machines that others were running](W1574-cut-off-host-billed-machines-twice.md) | fixed |  |
 | W1575 | [A restart in place dropped the latest usage](W1575-restart-in-place-dropped-usage.md) | fixed |  |
+| W1611 | [A planned exit can show a webhook a gap, though it lost no event](W1611-planned-exit-shows-a-gap.md) | open |  |
+| W1614 | [`ADD` leaves some tar files in zstd packed, and does not say so](W1614-add-leaves-a-pzstd-tar-packed.md) | open |  |
+| W1615 | [A copy of a whole `FROM scratch` stage replaces the image's accounts](W1615-copy-of-a-scratch-stage-replaces-the-accounts.md) | open |  |
 
 ## Hangs
 
@@ -711,6 +719,7 @@ There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
 | P1460 | [The oracle called a refusal late that came 8 s after a failover](P1460-request-that-spans-a-failover-is-refused-late.md) | fixed |  |
 | P1553 | [A build missed an account on a last line with no newline](P1553-build-misses-the-last-account.md) | fixed |  |
 | P1555 | [A pull missed the image in an index that names no platforms](P1555-pull-misses-the-image-in-an-index.md) | fixed |  |
+| P1563 | [A build's wipe called a small, sound disk damaged](P1563-wipe-called-a-small-disk-damaged.md) | fixed |  |
 | P1580 | [A bucket that had become slow was taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
 | P1582 | [A host that is never free of cold wakes takes a slower bucket for a swamped one](P1582-busy-host-takes-a-slower-bucket-for-swamped.md) | open |  |
@@ -718,3 +727,5 @@ There are 682: 636 fixed, 3 partly fixed, 35 open, 8 assumed.
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |
 | P1593 | [A restore of an orphan whose row lags takes the rescue for a later call](P1593-restore-of-an-orphan-is-blamed-on-its-rescue.md) | open |  |
+| P1612 | [`COPY` fails at a file with over 4 KiB of extended attributes](P1612-copy-fails-at-a-large-attribute.md) | open |  |
+| P1616 | [A build with a very large root disk does not boot](P1616-build-with-the-largest-disk-does-not-boot.md) | open |  |
