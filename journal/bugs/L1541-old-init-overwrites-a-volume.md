@@ -26,4 +26,4 @@ No fix was built. These were considered.
 ## Known issue
 
 A Linux machine whose image was made at format 1 or 2 formats a volume whose first 4 KiB are zeros, though it has other data. After a crash it also writes to a filesystem that you made without a journal, which can spoil its files.
-Make the image again, and new machines from it. After `scripts/old-build 2`, `testing/blackbox/known-bugs/run L1541` shows it.
+Make the image again, and new machines from it. `scripts/old-build 2 && testing/blackbox/known-bugs/run L1541` shows it. Without that old build, `scripts/test` reports the test as skipped.

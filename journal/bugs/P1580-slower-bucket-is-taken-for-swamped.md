@@ -1,35 +1,49 @@
-# P1580. A bucket that had become slow was taken for a swamped one
+# P1580. A bucket that has become slow is taken for a swamped one
 
-**State:** fixed
+**State:** open
 
 **Found by:** a separate test of the promises `herds` and `failover`.
 
 **Reproduction:** promised/slower-bucket-starves-cold-wakes, promised/slower-bucket-makes-a-failover-late
 
-## How it showed
+## How it shows
 
 A quick bucket began to take 0.6 or 0.7 s for each call, with no limit on their number. A failover of 117 machines then took 19.7 s. It took 7.1 s if the bucket had always been that slow.
-Since the fix of [P1200](P1200-small-wakes-swamp-a-bucket.md), a host also served only 3 small cold wakes a second, and refused the rest.
+A host also served only 3 small cold wakes a second, and refused the rest.
 
 ## Cause
 
-The limiter's targets went by the lowest latency that the process had ever seen. Every wake and takeover missed its target and lowered its limit, though fewer of them made none quicker.
+The limiter's targets go by the lowest latency that the process has ever seen. Every wake and takeover misses its target and lowers its limit, though fewer of them make none quicker.
 
-## Fix
+For wakes of 1 MiB or more, and for takeovers, this is as old as the limiter. For small wakes it came with the fix of [P1200](P1200-small-wakes-swamp-a-bucket.md).
+That fix is kept, since without it a whole fleet could collapse after a wipe, and to undo it would help only small wakes.
 
-If no wake, takeover or create ran beside a write of the lease, their limits cannot have caused its latency. Their targets now go by the lowest latency since the last such write.
-The targets of transfers still go by the lowest ever, since a slow renewal may be waiting behind an upload on a narrow link.
+## What was tried
 
-A host that is never free of such work for one renewal does not learn this. That is [P1582](P1582-busy-host-takes-a-slower-bucket-for-swamped.md).
+In `6cd4ad13`, a renewal that ran beside none of its host's wakes, takeovers or creates counted as the bucket's distance, and raised their targets. A simulated failover at 0.6 s a call fell from 22.8 s to 7.7 s.
+A host that was never free of such work for one renewal still had the bug, which was listed as P1582.
 
-## Tests
+That fix was undone after a separate review. A resting host's renewal waits behind the other hosts' calls, so it takes their queue for distance, and its next burst makes the queue longer.
+In a test of the limiter in virtual time, 40 hosts share a store that serves 16 calls at a time. Some always have wakes waiting, and the others rest for a whole renewal between bursts.
+This is the slowest call of the third minute:
 
-`a_failover_is_in_time_on_a_bucket_that_has_become_slow` took 22.8 s without the fix, at 0.6 s a call, and takes 7.7 s.
-`a_bucket_that_has_become_slow_with_no_work_is_distant_until_it_is_quick_again` failed without it too.
-`the_queue_that_a_fleet_makes_at_a_store_is_not_taken_for_distance` guards the other side.
+| Hosts that rest | 0 | 4 | 10 | 20 | 40 |
+| --- | --- | --- | --- | --- | --- |
+| Bursts of 64, with that fix | 0.60 s | 0.72 s | 1.28 s | 2.68 s | 3.52 s |
+| Without it | 0.60 s | 0.58 s | 0.64 s | 0.60 s | 0.80 s |
+| Bursts of 256, with that fix | 0.60 s | 2.28 s | 4.96 s | 4.28 s | 6.84 s |
+| Without it | 0.60 s | 0.60 s | 0.60 s | 0.64 s | 0.76 s |
 
-`a_bucket_that_was_always_slow_is_not_taken_for_overloaded` demanded the bug: that wakes be held back after slow renewals on a host with no work. It now demands that after slow renewals beside a wake.
+A lease's term is 2.5 s, and a lost lease is worse than a late answer. This was not tried on real processes. `hosts_that_rest_between_bursts_do_not_take_the_fleets_queue_for_distance` now guards against it.
 
-## Cost
+In a variant, a renewal also counted if at most four wakes were in flight. In `the_queue_that_a_fleet_makes_at_a_store_is_not_taken_for_distance` the slowest call then rose from 0.6 s to 3.3 s.
 
-A host that was at rest while others swamped the bucket takes it for distant, as a host that starts then always did. It admits up to eight times as much, until its renewals are quick again.
+Two other ways were not tried. All hosts could pause such work at the same moment, to time a renewal. Or a host could raise its limits on trial, and go back if the latency follows.
+A fix must replace the second assertion of `a_bucket_that_was_always_slow_is_not_taken_for_overloaded`, which demands today's behaviour.
+
+## Known issue
+
+If the bucket becomes much slower than a host has known it, that host takes it for overloaded until it is quick again. At 0.6 or 0.7 s a call, a host served about 3 cold wakes a second and refused the rest,
+and a failover of 117 machines took 19.7 s. It is against `herds` and `failover`.
+`known_bug_a_failover_is_in_time_on_a_bucket_that_has_become_slow`, `known_bug_a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow`, `known_bug_a_bucket_that_has_become_slow_with_no_work_is_taken_for_distant`
+and `known_bug_wakes_keep_their_pace_if_the_bucket_becomes_slow_while_some_are_running` show it.

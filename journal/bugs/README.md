@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 693: 640 fixed, 3 partly fixed, 42 open, 8 assumed.
+There are 692: 639 fixed, 3 partly fixed, 42 open, 8 assumed.
 
 ## Lost data
 
@@ -720,9 +720,8 @@ There are 693: 640 fixed, 3 partly fixed, 42 open, 8 assumed.
 | P1553 | [A build missed an account on a last line with no newline](P1553-build-misses-the-last-account.md) | fixed |  |
 | P1555 | [A pull missed the image in an index that names no platforms](P1555-pull-misses-the-image-in-an-index.md) | fixed |  |
 | P1563 | [A build's wipe called a small, sound disk damaged](P1563-wipe-called-a-small-disk-damaged.md) | fixed |  |
-| P1580 | [A bucket that had become slow was taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
+| P1580 | [A bucket that has become slow is taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | open |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
-| P1582 | [A host that is never free of cold wakes takes a slower bucket for a swamped one](P1582-busy-host-takes-a-slower-bucket-for-swamped.md) | open |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |

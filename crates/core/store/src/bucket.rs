@@ -472,12 +472,12 @@ impl Bucket {
         self.limiter.record_answer(!is_silence);
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {
-                self.limiter.record_latency(true, sent, now);
+                self.limiter.record_latency(true, now - sent);
             }
             // Streamed and large reads are left out of the baseline. They are what overloads a
             // bucket, and may have done so ever since this host started.
             (Operation::Get, None) if call.received.is_none() && call.work().is_none() => {
-                self.limiter.record_latency(false, sent, now);
+                self.limiter.record_latency(false, now - sent);
             }
             _ => {}
         }

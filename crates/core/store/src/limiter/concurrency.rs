@@ -21,41 +21,30 @@ pub(super) fn moving_average(average: Duration, sample: Duration) -> Duration {
     (average * 3 + sample) / 4
 }
 
-/// What the targets should be multiplied by, if a small call takes this long without queueing.
-pub(super) fn target_scale(unqueued: Duration) -> f64 {
-    unqueued.div_duration_f64(NOMINAL_LATENCY).clamp(1.0, MAX_TARGET_SCALE)
-}
-
-/// The latency of one kind of small call.
+/// The latency of one kind of small call: lately, and at the best that it has been.
 ///
-/// A bucket that is slow however little a host asks of it is distant rather than overloaded, and
-/// gets longer targets.
+/// A bucket that has always been slow is distant rather than overloaded, and gets longer targets.
 #[derive(Default)]
 pub(super) struct Baseline {
     /// The moving average, and the lowest that it has been.
     latencies: Option<(Duration, Duration)>,
-    /// The lowest since a call was last timed alone.
-    lowest_lately: Duration,
 }
 
 impl Baseline {
-    pub fn record(&mut self, latency: Duration, was_alone: bool) {
+    pub fn record(&mut self, latency: Duration) {
         let (average, lowest) = self.latencies.unwrap_or((latency, latency));
         let average = moving_average(average, latency);
         self.latencies = Some((average, lowest.min(average)));
-        self.lowest_lately = average.min(if was_alone { latency } else { self.lowest_lately });
     }
 
     pub fn average(&self) -> Duration {
         self.latencies.unwrap_or_default().0
     }
 
-    pub fn lowest(&self) -> Duration {
-        self.latencies.unwrap_or_default().1
-    }
-
-    pub fn lowest_lately(&self) -> Duration {
-        self.lowest_lately
+    /// What the targets should be multiplied by.
+    pub fn target_scale(&self) -> f64 {
+        let lowest = self.latencies.map_or(NOMINAL_LATENCY, |(_, lowest)| lowest);
+        lowest.div_duration_f64(NOMINAL_LATENCY).clamp(1.0, MAX_TARGET_SCALE)
     }
 }
 
@@ -131,7 +120,7 @@ impl ConcurrencyLimit {
     /// Learns from a renewal of the lease that was sent at `sent`, and has lasted until `ended`.
     /// Returns whether that begins a pause, which the caller must end in time.
     pub fn record_renewal(&mut self, sent: Instant, ended: Instant, is_answered: bool) -> bool {
-        let met_work = self.has_worked_since(sent);
+        let met_work = self.queue.admitted().count > 0 || self.last_completed > Some(sent);
         let was_paused = self.link.is_paused();
         match is_answered {
             true => self.link.record_renewal(ended - sent, met_work, ended),
@@ -139,10 +128,6 @@ impl ConcurrencyLimit {
         }
         self.admit();
         self.link.is_paused() && !was_paused
-    }
-
-    pub fn has_worked_since(&self, time: Instant) -> bool {
-        self.queue.admitted().count > 0 || self.last_completed > Some(time)
     }
 
     pub fn raise_count_limit(&mut self, count: u64) {

@@ -33,7 +33,7 @@ use parking_lot::{Mutex, MutexGuard};
 use roost_types::{Env, Instant};
 
 use self::calls::CallScheduler;
-use self::concurrency::{Baseline, ConcurrencyLimit, target_scale};
+use self::concurrency::{Baseline, ConcurrencyLimit};
 pub use self::queue::Class;
 use self::queue::Priority;
 use crate::tuning::{
@@ -58,9 +58,6 @@ pub enum Work {
     /// The calls that create one machine. Each create weighs 1.
     Create,
 }
-
-/// The kinds whose time goes by the latency of a call, more than by the width of the link.
-const ROUND_TRIPS: [Work; 3] = [Work::Wake, Work::Takeover, Work::Create];
 
 /// A kind of work that may turn out to be wasted. Each has a fixed limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -322,22 +319,12 @@ impl Limiter {
         }
     }
 
-    /// Records a small read or a write of the lease, which shows how distant the bucket is.
-    ///
-    /// If none of the [`ROUND_TRIPS`] ran beside it, fewer of them could not have made it quicker. So
-    /// their targets follow it upwards too. Only writes count for that, since reads may be too rare
-    /// to bring the targets down again.
-    pub(crate) fn record_latency(&self, is_write: bool, sent: Instant, ended: Instant) {
+    /// Records the latency of a small read or write, which shows how distant the bucket is.
+    pub(crate) fn record_latency(&self, is_write: bool, latency: Duration) {
         let mut state = self.0.state.lock();
-        let met_work = ROUND_TRIPS.iter().any(|&it| state.work[it as usize].has_worked_since(sent));
-        state.baselines[usize::from(is_write)].record(ended - sent, !met_work);
-        let [reads, writes] = &state.baselines;
-        let lowest = reads.lowest().max(writes.lowest());
-        let lately = lowest.max(writes.lowest_lately());
-        state.work.iter_mut().for_each(|limit| limit.scale_target(target_scale(lowest)));
-        for work in ROUND_TRIPS {
-            state.work[work as usize].scale_target(target_scale(lately));
-        }
+        state.baselines[usize::from(is_write)].record(latency);
+        let [reads, writes] = state.baselines.each_ref().map(Baseline::target_scale);
+        state.work.iter_mut().for_each(|limit| limit.scale_target(reads.max(writes)));
     }
 
     /// Records a renewal of the lease that was sent at `sent`, as it stood at `ended`.
@@ -412,18 +399,11 @@ mod tests {
 
     use super::*;
 
-    /// How long 200 wakes of 500 ms take in all, after lease writes that took `alone_ms`, and then
-    /// `beside_a_wake_ms`.
-    async fn time_for_a_burst(alone_ms: &[u64], beside_a_wake_ms: &[u64]) -> Duration {
+    /// How long 200 wakes of 500 ms take in all, after lease writes that took `writes_ms`.
+    async fn time_for_a_burst(writes_ms: &[u64]) -> Duration {
         let env = Env::new(TokioTimeRuntime::seeded(1));
         let (limiter, began) = (Limiter::new(env.clone()), env.now());
-        let write = |&ms| limiter.record_latency(true, began, began + Duration::from_millis(ms));
-        alone_ms.iter().for_each(write);
-        let earlier_wake = limiter.admit_eventually(Work::Wake, Class::Waiting, 0).await;
-        beside_a_wake_ms.iter().for_each(write);
-        drop(earlier_wake);
-        env.sleep(2 * crate::tuning::IDLE_RESET).await;
-        let began = env.now();
+        writes_ms.iter().for_each(|&ms| limiter.record_latency(true, Duration::from_millis(ms)));
         let wake = async |_| {
             let _permit = limiter.admit_eventually(Work::Wake, Class::Waiting, 1 << 20).await;
             env.sleep(Duration::from_millis(500)).await;
@@ -434,31 +414,32 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_bucket_that_was_always_slow_is_not_taken_for_overloaded() {
-        assert!(time_for_a_burst(&[400; 20], &[]).await < Duration::from_secs(4));
-        assert!(time_for_a_burst(&[40; 10], &[400; 10]).await > Duration::from_secs(20));
+        assert!(time_for_a_burst(&[400; 20]).await < Duration::from_secs(4));
+        let once_quick = [[40; 10], [400; 10]].concat();
+        assert!(time_for_a_burst(&once_quick).await > Duration::from_secs(20));
     }
 
+    /// P1580.
     #[tokio::test(start_paused = true)]
-    async fn a_bucket_that_has_become_slow_with_no_work_is_distant_until_it_is_quick_again() {
-        let slower = [[40; 10], [400; 10]].concat();
-        assert!(time_for_a_burst(&slower, &[400; 10]).await < Duration::from_secs(4));
-        let quick_then_swamped = [[40; 20], [400; 20]].concat();
-        assert!(time_for_a_burst(&slower, &quick_then_swamped).await > Duration::from_secs(20));
+    #[should_panic(expected = "the wakes were held back")]
+    async fn known_bug_a_bucket_that_has_become_slow_with_no_work_is_taken_for_distant() {
+        let took = time_for_a_burst(&[[40; 10], [400; 10]].concat()).await;
+        assert!(took < Duration::from_secs(4), "the wakes were held back");
     }
 
-    /// P1582.
+    /// P1580.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the wakes were held back")]
     async fn known_bug_wakes_keep_their_pace_if_the_bucket_becomes_slow_while_some_are_running() {
         let env = Env::new(TokioTimeRuntime::seeded(1));
         let (limiter, began) = (Limiter::new(env.clone()), env.now());
-        limiter.record_latency(true, began, began + Duration::from_millis(10));
+        limiter.record_latency(true, Duration::from_millis(10));
         let call = || env.sleep(Duration::from_millis(700));
         let renew = async {
             for _ in 0..30 {
                 let sent = env.now();
                 call().await;
-                limiter.record_latency(true, sent, env.now());
+                limiter.record_latency(true, env.now() - sent);
             }
         };
         let wake = async |nth: u64| {
@@ -470,9 +451,10 @@ mod tests {
         assert!(env.now() - began < Duration::from_secs(30), "the wakes were held back");
     }
 
-    /// The slowest call in the last of three minutes. Each of 40 hosts renews its lease, and always has
-    /// small wakes waiting. The store serves 16 calls at a time.
-    async fn slowest_call_of_a_swamped_fleet() -> Duration {
+    /// The slowest call in the last of three minutes. Each of 40 hosts renews its lease, and has small
+    /// wakes waiting. Of these, `resting` get them in bursts, and rest for a whole renewal after each.
+    /// The store serves 16 calls at a time.
+    async fn slowest_call_of_a_swamped_fleet(resting: usize) -> Duration {
         let env = Env::new(TokioTimeRuntime::seeded(1));
         let (store, began) = (tokio::sync::Semaphore::new(16), env.now());
         let slowest = std::cell::Cell::new(Duration::ZERO);
@@ -484,20 +466,36 @@ mod tests {
             }
             sent
         };
-        let host = async |_| {
-            let limiter = Limiter::new(env.clone());
-            limiter.record_latency(true, began, began + Duration::from_millis(40));
+        let host = async |nth| {
+            let (limiter, renewed) = (Limiter::new(env.clone()), tokio::sync::Notify::new());
+            limiter.record_latency(true, Duration::from_millis(40));
             let renew = async {
                 loop {
-                    limiter.record_latency(true, call().await, env.now());
+                    let sent = call().await;
+                    limiter.record_latency(true, env.now() - sent);
+                    renewed.notify_waiters();
                     env.sleep(Duration::from_millis(500)).await;
                 }
             };
-            let wake = async |_| loop {
+            let wake = async || {
                 let _permit = limiter.admit_eventually(Work::Wake, Class::Waiting, 16 << 10).await;
                 call().await;
             };
-            futures::join!(renew, join_all((0..64).map(wake)));
+            let keep_waking = async |_| loop {
+                wake().await;
+            };
+            let work = async {
+                if nth >= resting {
+                    join_all((0..64).map(keep_waking)).await;
+                }
+                loop {
+                    join_all((0..64).map(|_| wake())).await;
+                    // The first may have been sent during the burst.
+                    renewed.notified().await;
+                    renewed.notified().await;
+                }
+            };
+            futures::join!(renew, work);
         };
         let _ = env.timeout(Duration::from_secs(180), join_all((0..40).map(host))).await;
         slowest.get()
@@ -505,7 +503,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_queue_that_a_fleet_makes_at_a_store_is_not_taken_for_distance() {
-        let slowest = slowest_call_of_a_swamped_fleet().await;
+        let slowest = slowest_call_of_a_swamped_fleet(0).await;
+        assert!(slowest < crate::tuning::SLOW_CALL, "{slowest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hosts_that_rest_between_bursts_do_not_take_the_fleets_queue_for_distance() {
+        let slowest = slowest_call_of_a_swamped_fleet(20).await;
         assert!(slowest < crate::tuning::SLOW_CALL, "{slowest:?}");
     }
 
