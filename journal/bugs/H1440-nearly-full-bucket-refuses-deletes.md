@@ -21,7 +21,8 @@ No copy is begun that would not fit.
 
 ## Test
 
-`a_disk_with_no_room_to_copy_a_segment_takes_small_objects_and_has_room_after_deletes` failed without the fix. The reproduction with a host now gets 204.
+`a_disk_with_no_room_to_copy_a_segment_takes_small_objects_and_has_room_after_deletes` failed without the fix.
+`a_machine_can_be_deleted_though_another_program_has_nearly_filled_the_buckets_disk` is the reproduction, with a real host.
 
 ## Cost
 

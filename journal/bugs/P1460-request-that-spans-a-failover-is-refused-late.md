@@ -19,16 +19,24 @@ Two guesses were wrong. A claim does not begin the deadline again. And the real 
 
 ## Fix
 
-The oracle now lets a request's answer come over 10 s after the arrival, if both of these hold:
+The oracle now lets a request's answer come over 10 s after the arrival, if all of these hold:
 
-- It comes within 10 s of the machine's last claim, as is promised.
+- The machine was claimed from an owner whose lease was over. A hand-over does not count, since the machine has a live owner throughout.
+- That owner was killed, was paused or lost its lease within 10 s of the arrival.
+- The answer comes within 10 s of that claim, as is promised.
 - Its task was ready within 10 s of the arrival, and only waited for a core. The executor measures that wait.
+
+At first any change of owner counted, which a separate review found too weak.
 
 So a host that began a deadline again would still be caught. Hosts are unchanged. The same wait with no failover does break the promise, which is [P206](P206-starved-host-refuses-late.md).
 
-## Test
+## Tests
 
-`a_request_that_spans_a_failover_is_refused_within_10_s_of_the_claim_by_a_host_that_lags`
+`a_request_that_spans_a_failover_is_refused_within_10_s_of_the_claim_by_a_host_that_lags` shows what is allowed. These each break one condition, and demand that the oracle objects:
+
+- `a_hand_over_does_not_excuse_a_late_refusal`
+- `a_failover_does_not_count_for_a_request_that_was_late_before_it`
+- `a_failover_excuses_no_late_refusal_that_did_not_wait_for_a_core`
 
 ## Cost
 

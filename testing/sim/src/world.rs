@@ -546,7 +546,7 @@ impl World {
 
     /// Tells the oracle that something is wrong, which excuses some things for a time.
     pub fn trouble(&self, trouble: Trouble) -> Fault {
-        let id = self.oracle().troubles.begin(trouble);
+        let id = self.oracle().troubles.begin(trouble, self.now());
         Fault { world: self.clone(), id, paused: None, besides: None }
     }
 

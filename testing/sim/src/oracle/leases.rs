@@ -41,6 +41,8 @@ pub struct Seen {
     pub is_removed: bool,
     pub began_at: Duration,
     pub changed_at: Duration,
+    /// When it ceased to be held.
+    pub lost_at: Option<Duration>,
     /// When a listing last hid it from a host that did not otherwise know of it.
     pub unlisted_at: Option<Duration>,
 }
@@ -67,6 +69,7 @@ impl Oracle {
                 is_removed,
                 began_at: now,
                 changed_at: now,
+                lost_at: None,
                 unlisted_at: None,
             };
             self.leases.insert(incarnation, seen);
@@ -121,6 +124,7 @@ impl Oracle {
         }
         let seen = self.leases.get_mut(&incarnation).expect("it was there a moment ago");
         (seen.state, seen.record, seen.changed_at) = (state, lease, now);
+        seen.lost_at = seen.lost_at.or((state != LeaseState::Held).then_some(now));
         seen.was_taken |= is_taken;
         seen.was_outlasted |= is_taken && !is_witness;
     }

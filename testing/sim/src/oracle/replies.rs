@@ -47,14 +47,18 @@ impl Oracle {
         hosts.into_iter().filter(was_narrow).filter_map(|host| self.ledger.uploads.get(&host))
     }
 
-    /// When the machine `name` last got a new owner.
-    fn owned_since(&self, name: &Name) -> Duration {
+    /// When the attempt's machine was last claimed from an owner that had failed within
+    /// [`PROMISED_WAIT`] of the arrival. A hand-over is no such claim: the machine has a live owner throughout.
+    fn failed_over_at(&self, attempt: &Attempt) -> Option<Duration> {
         let owner = |record: &Record| Some(record.machine()?.owner.as_ref()?.id);
-        let commits = self.logs.get(&LogName::machine(name)).map_or(&[][..], Vec::as_slice);
-        let claim = commits.windows(2).rfind(|pair| {
-            owner(&pair[1].record).is_some_and(|new| Some(new) != owner(&pair[0].record))
-        });
-        claim.map(|pair| pair[1].at).unwrap_or_default()
+        self.logs.get(&attempt.log())?.windows(2).rev().find_map(|pair| {
+            let (old, new, claimed) =
+                (owner(&pair[0].record)?, owner(&pair[1].record)?, pair[1].at);
+            let lease = &self.leases[&old];
+            let lost = lease.lost_at.filter(|at| new != old && *at <= claimed)?;
+            let failed = self.troubles.stopped_since(lease.holder, lost).unwrap_or(lost);
+            (failed.abs_diff(attempt.began) <= PROMISED_WAIT).then_some(claimed)
+        })
     }
 
     pub(crate) fn call_ended(&mut self, id: CallId, outcome: &Result<Reply, Failure>) {
@@ -94,10 +98,10 @@ impl Oracle {
             }
             // The promise counts from when the machine has a live owner. A host counts from the arrival,
             // so only its wait for a core to refuse on may use the difference.
-            Ask::Request(_) => {
-                let owned_for = self.now() - self.owned_since(name).max(attempt.began);
+            Ask::Request(_) => self.failed_over_at(attempt).map_or(waited, |claimed| {
+                let owned_for = self.now() - claimed.max(attempt.began);
                 owned_for.max(waited.saturating_sub(waited_for_a_core()))
-            }
+            }),
             _ => waited,
         };
         let is_in_time = idle <= PROMISED_WAIT || was_stopped || attempt.deliveries > 0;
@@ -476,5 +480,54 @@ impl Oracle {
     fn was_deleted_since(&self, name: &Name, epoch: Epoch) -> bool {
         let mut records = self.records_since(&LogName::machine(name), 0).into_iter().flatten();
         records.any(|record| record.birth().is_none() && record.epoch >= epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_types::Settings;
+
+    use super::*;
+    use crate::{Chance, Setup, Work, World, name};
+
+    /// A request arrives, and its machine's owner is paused after `paused_s`. The request is refused after
+    /// `refused_s`, with no wait for a core. Gives the promise that this breaks, and whether the claim counted.
+    fn refuse_after_a_failover(paused_s: u64, refused_s: u64) -> (Option<&'static str>, bool) {
+        let mut has_counted = false;
+        let setup = Setup { hosts: 3, ..Setup::default() };
+        let outcome = World::run(Chance::new(0), setup, async |world| {
+            world.gather().await;
+            let create = Ask::Create { settings: Settings::default(), is_named: true };
+            world.call(create.of(&name("m"))).await.expect("it is free");
+            let record = world.oracle().tail(&LogName::machine(&name("m"))).cloned();
+            let owner = record.and_then(|it| it.machine()?.owner.clone()).expect("it has one");
+            let (owner, others): (Vec<_>, Vec<_>) =
+                world.hosts().into_iter().partition(|it| it.name == owner.host);
+            let (request, began) = (Ask::Request(Work::Read).of(&name("m")), world.now());
+            let after = |seconds| began + Duration::from_secs(seconds);
+            let id = world.oracle().call_began(&request, others[0].process.id());
+            world.executor.sleep_until(after(paused_s)).await;
+            let _paused = world.pause(&owner[0]);
+            world.call_at(&others[0], request).await.expect("it fails over");
+            assert!(world.now() < after(refused_s));
+            world.executor.sleep_until(after(refused_s)).await;
+            let mut oracle = world.oracle();
+            let claimed = oracle.failed_over_at(&oracle.ledger.attempts[id.0]);
+            has_counted = claimed.is_some_and(|at| after(refused_s) - at < PROMISED_WAIT);
+            assert_eq!(waited_for_a_core(), Duration::ZERO);
+            oracle.call_ended(id, &Err(Failure::Error(Code::Unavailable.because("made up"))));
+        });
+        (outcome.violation.map(|it| it.promise), has_counted)
+    }
+
+    #[test]
+    fn a_failover_excuses_no_late_refusal_that_did_not_wait_for_a_core() {
+        assert_eq!(refuse_after_a_failover(1, 9), (None, true));
+        assert_eq!(refuse_after_a_failover(1, 12), (Some("answer-in-time"), true));
+    }
+
+    #[test]
+    fn a_failover_does_not_count_for_a_request_that_was_late_before_it() {
+        assert_eq!(refuse_after_a_failover(11, 20), (Some("answer-in-time"), false));
     }
 }

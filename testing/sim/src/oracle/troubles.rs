@@ -1,6 +1,7 @@
 //! What was wrong, and when. A fault excuses some things for a time; nothing else does.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::GuestId;
@@ -65,22 +66,38 @@ pub struct Troubles {
     begun: u64,
     present: BTreeMap<u64, Trouble>,
     last_ended: BTreeMap<Trouble, Duration>,
+    /// Each pause and each kill, and when it lasted.
+    stops: BTreeMap<u64, (ProcessId, Range<Duration>)>,
 }
 
 impl Troubles {
-    pub fn begin(&mut self, trouble: Trouble) -> u64 {
+    pub fn begin(&mut self, trouble: Trouble, now: Duration) -> u64 {
         self.begun += 1;
+        if let Trouble::Paused(host) = trouble {
+            self.stops.insert(self.begun, (host, now..Duration::MAX));
+        }
         self.present.insert(self.begun, trouble);
         self.begun
     }
 
     pub fn end(&mut self, id: u64, now: Duration) {
         self.last_ended.extend(self.present.remove(&id).map(|trouble| (trouble, now)));
+        self.stops.entry(id).and_modify(|(_, time)| time.end = now);
     }
 
     /// Notes a trouble that takes no time.
     pub fn flash(&mut self, trouble: Trouble, now: Duration) {
         self.last_ended.insert(trouble, now);
+        if let Trouble::Killed(host) = trouble {
+            self.begun += 1;
+            self.stops.insert(self.begun, (host, now..Duration::MAX));
+        }
+    }
+
+    /// Since when `host` had been paused or dead, if it was `at` that time.
+    pub fn stopped_since(&self, host: ProcessId, at: Duration) -> Option<Duration> {
+        let stops = self.stops.values().filter(|(it, time)| *it == host && time.contains(&at));
+        stops.map(|(_, time)| time.start).min()
     }
 
     /// Whether some trouble that `counts` has been there at `since` or later.

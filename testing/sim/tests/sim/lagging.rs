@@ -198,22 +198,42 @@ fn known_bug_a_host_that_begins_to_lag_during_a_call_refuses_it_late() {
     hold_up_a_call(1500, 12_000);
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    Stays,
+    IsPaused,
+    IsDrained,
+}
+
 /// A request waits for a wake that takes too long. Its host begins to lag just before the deadline.
-fn refuse_after_waiting_for_a_core(has_failover: bool) {
+fn refuse_after_waiting_for_a_core(fate: Owner) {
     scenario_times(2, fleet(), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         world.call(Ask::Suspend.of(name)).await.expect("all is well");
         let (owner, others) = owner_and_others(world, name);
         *world.starts_take.lock() = Some(seconds(20));
         let _slow = world.trouble(Trouble::Guest);
-        let (_stopped, began) = (has_failover.then(|| world.pause(&owner)), world.now());
+        // A wake would hold the hand-over up. So that begins first, and a slow bucket makes it end after the arrival.
+        let slow = BucketFault {
+            spares_leases: true,
+            ..bucket(Some(&owner), Symptom::Delayed(1200, 1200))
+        };
+        let _delayed = (fate == Owner::IsDrained).then(|| world.break_bucket(slow));
+        if fate == Owner::IsDrained {
+            world.drain(&owner, true).await;
+            world.pass_ms(100).await;
+        }
+        let _stopped = (fate == Owner::IsPaused).then(|| world.pause(&owner));
+        let began = world.now();
         let ask = async {
             assert!(world.call_at(&others[0], Ask::Request(Work::Read).of(name)).await.is_err());
             world.now()
         };
         let lag = async {
-            assert_eq!(world.until(seconds(8), || !is_on(world, name, &owner)).await, has_failover);
+            let has_moved = || others.iter().any(|host| is_on(world, name, host));
+            assert_eq!(world.until(seconds(8), has_moved).await, fate != Owner::Stays);
             let claimed = world.now();
+            assert!(fate != Owner::IsDrained || claimed > began + seconds(2));
             world.executor.sleep_until(began + Duration::from_millis(8500)).await;
             world.swamp_unexcused(&others[0], seconds(2), seconds(5)).await;
             claimed
@@ -226,14 +246,21 @@ fn refuse_after_waiting_for_a_core(has_failover: bool) {
 /// P1460.
 #[test]
 fn a_request_that_spans_a_failover_is_refused_within_10_s_of_the_claim_by_a_host_that_lags() {
-    refuse_after_waiting_for_a_core(true);
+    refuse_after_waiting_for_a_core(Owner::IsPaused);
+}
+
+/// P1460. The machine has a live owner throughout, so this is as late as in P206.
+#[test]
+#[should_panic(expected = "answer-in-time")]
+fn a_hand_over_does_not_excuse_a_late_refusal() {
+    refuse_after_waiting_for_a_core(Owner::IsDrained);
 }
 
 /// P206.
 #[test]
 #[should_panic(expected = "answer-in-time")]
 fn known_bug_a_host_that_begins_to_lag_during_a_request_refuses_it_late() {
-    refuse_after_waiting_for_a_core(false);
+    refuse_after_waiting_for_a_core(Owner::Stays);
 }
 
 /// Even a refusal has to wait for its turn, so this one is late.

@@ -33,6 +33,7 @@ mod floods;
 mod forks;
 mod front_door;
 mod fsck;
+mod full_bucket;
 mod full_link;
 mod guests;
 mod hoarding;
