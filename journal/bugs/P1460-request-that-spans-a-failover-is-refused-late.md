@@ -21,7 +21,7 @@ Two guesses were wrong. A claim does not begin the deadline again. And the real 
 
 The oracle now lets a request's answer come over 10 s after the arrival, if all of these hold:
 
-- The machine was claimed from an owner whose lease was over. A hand-over does not count, since the machine has a live owner throughout.
+- The machine was claimed from an owner whose lease was over. A hand-over does not count.
 - That owner was killed, was paused or lost its lease within 10 s of the arrival.
 - The answer comes within 10 s of that claim, as is promised.
 - Its task was ready within 10 s of the arrival, and only waited for a core. The executor measures that wait.

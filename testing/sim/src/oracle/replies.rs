@@ -48,7 +48,7 @@ impl Oracle {
     }
 
     /// When the attempt's machine was last claimed from an owner that had failed within
-    /// [`PROMISED_WAIT`] of the arrival. A hand-over is no such claim: the machine has a live owner throughout.
+    /// [`PROMISED_WAIT`] of the arrival. A hand-over is no such claim.
     fn failed_over_at(&self, attempt: &Attempt) -> Option<Duration> {
         let owner = |record: &Record| Some(record.machine()?.owner.as_ref()?.id);
         self.logs.get(&attempt.log())?.windows(2).rev().find_map(|pair| {

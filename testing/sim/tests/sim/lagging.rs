@@ -214,14 +214,11 @@ fn refuse_after_waiting_for_a_core(fate: Owner) {
         *world.starts_take.lock() = Some(seconds(20));
         let _slow = world.trouble(Trouble::Guest);
         // A wake would hold the hand-over up. So that begins first, and a slow bucket makes it end after the arrival.
-        let slow = BucketFault {
-            spares_leases: true,
-            ..bucket(Some(&owner), Symptom::Delayed(1200, 1200))
-        };
+        let slow = BucketFault { spares_leases: true, ..bucket(None, Symptom::Delayed(1300, 0)) };
         let _delayed = (fate == Owner::IsDrained).then(|| world.break_bucket(slow));
         if fate == Owner::IsDrained {
             world.drain(&owner, true).await;
-            world.pass_ms(100).await;
+            assert!(world.until(seconds(20), || !is_on(world, name, &owner)).await);
         }
         let _stopped = (fate == Owner::IsPaused).then(|| world.pause(&owner));
         let began = world.now();
@@ -233,7 +230,7 @@ fn refuse_after_waiting_for_a_core(fate: Owner) {
             let has_moved = || others.iter().any(|host| is_on(world, name, host));
             assert_eq!(world.until(seconds(8), has_moved).await, fate != Owner::Stays);
             let claimed = world.now();
-            assert!(fate != Owner::IsDrained || claimed > began + seconds(2));
+            assert!(fate != Owner::IsDrained || claimed > began + seconds(1));
             world.executor.sleep_until(began + Duration::from_millis(8500)).await;
             world.swamp_unexcused(&others[0], seconds(2), seconds(5)).await;
             claimed
@@ -249,7 +246,7 @@ fn a_request_that_spans_a_failover_is_refused_within_10_s_of_the_claim_by_a_host
     refuse_after_waiting_for_a_core(Owner::IsPaused);
 }
 
-/// P1460. The machine has a live owner throughout, so this is as late as in P206.
+/// P1460. No owner has failed, so this is as late as in P206.
 #[test]
 #[should_panic(expected = "answer-in-time")]
 fn a_hand_over_does_not_excuse_a_late_refusal() {
