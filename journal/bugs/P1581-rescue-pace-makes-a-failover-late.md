@@ -23,7 +23,7 @@ The pace leaves time for six calls at the bucket's present latency, and for the 
 `the_pace_of_rescues_leaves_time_for_the_calls_to_a_slow_bucket` took 10.9 s without the fix, at 0.6 s a call, and took 8.6 s with it. That was on a bucket that had been quick, with a fix of [P1580](P1580-slower-bucket-is-taken-for-swamped.md) that has since been undone.
 The test's survivors now know only the slow bucket, where it takes 10.9 s without the fix and 8.7 s with it. Its earlier case is one of P1580's tests.
 
-The test stops at 0.6 s a call. At 0.78 s, five schedules took 9.8 to 10.5 s, and one of them was late. The cause has not been traced.
+The test stops at 0.6 s a call. At 0.78 s, five schedules took 9.8 to 10.5 s, and one of them was late. That is [P1583](P1583-large-failover-on-a-slow-bucket-is-late.md).
 
 ## Cost
 

@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 692: 639 fixed, 3 partly fixed, 42 open, 8 assumed.
+There are 693: 639 fixed, 3 partly fixed, 43 open, 8 assumed.
 
 ## Lost data
 
@@ -722,6 +722,7 @@ There are 692: 639 fixed, 3 partly fixed, 42 open, 8 assumed.
 | P1563 | [A build's wipe called a small, sound disk damaged](P1563-wipe-called-a-small-disk-damaged.md) | fixed |  |
 | P1580 | [A bucket that has become slow is taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | open |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
+| P1583 | [A large failover can be slightly late while each call to the bucket takes 0.78 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | open |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |

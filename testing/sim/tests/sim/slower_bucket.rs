@@ -102,3 +102,13 @@ fn the_pace_of_rescues_leaves_time_for_the_calls_to_a_slow_bucket() {
 fn known_bug_a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow() {
     fail_over_beside_other_wakes(Slow::Lately, &[150, 300, 450, 600, 780]);
 }
+
+/// P1583.
+#[test]
+#[should_panic(expected = "the failover was late")]
+fn known_bug_a_paced_failover_is_in_time_while_every_call_takes_780_ms() {
+    scenario_times(12, quick_bucket(), async |world| {
+        let last = failover(world, 400, 780, Slow::Always, Survivors::WakeTheirOwn).await;
+        assert!(last < seconds(10), "the failover was late");
+    });
+}
