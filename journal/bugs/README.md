@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 693: 639 fixed, 3 partly fixed, 43 open, 8 assumed.
+There are 694: 639 fixed, 3 partly fixed, 44 open, 8 assumed.
 
 ## Lost data
 
@@ -444,6 +444,7 @@ There are 693: 639 fixed, 3 partly fixed, 43 open, 8 assumed.
 | W1611 | [A planned exit can show a webhook a gap, though it lost no event](W1611-planned-exit-shows-a-gap.md) | open |  |
 | W1614 | [`ADD` leaves some tar files in zstd packed, and does not say so](W1614-add-leaves-a-pzstd-tar-packed.md) | open |  |
 | W1615 | [A copy of a whole `FROM scratch` stage replaces the image's accounts](W1615-copy-of-a-scratch-stage-replaces-the-accounts.md) | open |  |
+| W1630 | [A deleted volume can stay in a host's list after many faults](W1630-deleted-volume-stays-listed.md) | open |  |
 
 ## Hangs
 
