@@ -10,7 +10,7 @@ prevent it. It is a known issue all the same. The last column says whether the f
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 694: 639 fixed, 3 partly fixed, 44 open, 8 assumed.
+There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 
 ## Lost data
 
@@ -730,3 +730,4 @@ There are 694: 639 fixed, 3 partly fixed, 44 open, 8 assumed.
 | P1593 | [A restore of an orphan whose row lags takes the rescue for a later call](P1593-restore-of-an-orphan-is-blamed-on-its-rescue.md) | open |  |
 | P1612 | [`COPY` fails at a file with over 4 KiB of extended attributes](P1612-copy-fails-at-a-large-attribute.md) | open |  |
 | P1616 | [A build with a very large root disk does not boot](P1616-build-with-the-largest-disk-does-not-boot.md) | open |  |
+| P1631 | [Forks that race for one name can all be held up](P1631-racing-forks-refuse-each-other.md) | open |  |

@@ -10,8 +10,15 @@ The aim was that 200,000 fresh seeds pass, and 20,000 with `--large`. **It has n
 | its core with the three fixes below, and the new oracle | `--large`, a quarter with projects | 5,000 | 0 |
 | the same | `--projects` | 2,500 | 0 |
 | the commit that added this page, before its last rebase | ordinary, a quarter with projects | 1,000 | 0 |
+| `bd7104ed` | ordinary, a quarter with projects | 54,000 | 1 |
+| `bd7104ed` | `--large` | 5,400 | 0 |
+| `afc938b6` | ordinary, a quarter with projects | 34,000 | 1 |
+| `afc938b6` | `--large` | 3,400 | 0 |
 
-Both seeds with projects were [S1220](../bugs/S1220-two-deletes-close-a-project-in-use.md). Two large ones were [L1221](../bugs/L1221-repeated-packs-fill-the-link.md) and [P1222](../bugs/P1222-late-copy-of-an-abandoned-pack-stays.md).
+The last two failures are open, as [W1630](../bugs/W1630-deleted-volume-stays-listed.md) and [P1631](../bugs/P1631-racing-forks-refuse-each-other.md).
+At that rate, CI's 1,000 fresh seeds fail about one run in 44.
+
+On `9a3e77ea`, both seeds with projects were [S1220](../bugs/S1220-two-deletes-close-a-project-in-use.md). Two large ones were [L1221](../bugs/L1221-repeated-packs-fill-the-link.md) and [P1222](../bugs/P1222-late-copy-of-an-abandoned-pack-stays.md).
 
 The third, 50036698272039, seems to have been the oracle's mistake. It counts the first answer to a pack as progress. A relay got that answer in a partition, and
 the owner's own answer, 5 s later, then counted for nothing. Now only an answer that reaches the pack's writer counts, and still only once.
