@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`all-answer`: with no fault, a call gets no retryable error.
+"""`all-answer`, under which the oracle allows a retryable error only after a failure.
 
 In this seed, several forks race for one name while hosts are drained, and one gets 503 after 9 s.
 """
