@@ -48,6 +48,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [Trials](runs/trials.md) | Every fault trial, with its seed and its verdict. |
 | [Checks from outside](runs/outside-checks.md) | Every run of the check of [the frozen promises](promises.md), and [those added since](promises-added.md), on real processes, with its build, seed and verdict. |
 | [A check of sharing and reaching machines](runs/sharing-and-reaching-check.md) | Forks with volumes, tunnels, links, egress, events and restarts in place, checked separately under faults, with what was found. |
+| [The closing check](runs/closing-check.md) | What was run after the last fixes, and what was not. |
 | [What the fixes cost](runs/cost-of-the-fixes.md), [the cost of private connections](runs/cost-of-private-connections.md), [of reasons to run](runs/cost-of-reasons-to-run.md), [of paced takeovers](runs/cost-of-paced-takeovers.md), [of the whole round](runs/cost-of-the-round.md) | Wakes of probes and of Linux guests, in turn with `8c13f9e` or `4f9b157d`. |
 | [Wakes of separate Linux machines](runs/linux-wakes.md) | 48 machines with default flags, beside QEMU alone and in turn with `90e4309c`, with each target. |
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
