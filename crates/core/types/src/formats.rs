@@ -19,11 +19,13 @@ impl FleetFormat {
     /// earlier ones have stored.
     pub const OLDEST: Self = Self(5);
     /// The newest format that this build knows.
-    pub const NEWEST: Self = Self::V6;
+    pub const NEWEST: Self = Self::V7;
 
     /// From here on records and calls have [tagged fields](crate::codec::tagged). It is the one gate for
     /// all that a host of format 5 cannot read.
     pub const V6: Self = Self(6);
+    /// The one gate for all that a host of format 6 cannot read.
+    pub const V7: Self = Self(7);
 
     /// The format after this one.
     pub const fn next(self) -> Self {
@@ -80,6 +82,16 @@ impl Formats {
     /// Refuses `feature`, in words for a client, until the fleet has reached format 6.
     pub fn require_v6(&self, feature: &str) -> Result<(), NeedsNewerFormat> {
         if self.has_v6() { Ok(()) } else { Err(NeedsNewerFormat(feature.to_owned())) }
+    }
+
+    /// Whether this process may write and send what only format 7 has. Once true, always true.
+    pub fn has_v7(&self) -> bool {
+        self.current() >= FleetFormat::V7
+    }
+
+    /// Refuses `feature`, in words for a client, until the fleet has reached format 7.
+    pub fn require_v7(&self, feature: &str) -> Result<(), NeedsNewerFormat> {
+        if self.has_v7() { Ok(()) } else { Err(NeedsNewerFormat(feature.to_owned())) }
     }
 
     /// Notes that the bucket has shown the fleet to be at `format`. Returns whether that is news.
