@@ -5,7 +5,8 @@ Each has a file, which says who found it, how it showed, what caused it, how it 
 cost. A letter after a number marks a part with a cause of its own. Earlier bugs are in [one list](../bugs.md).
 
 [The known issues](../../docs/known-issues.md) describe what is left, and name its tests. A bug is *assumed* if we hold that no system could
-prevent it. It is a known issue all the same. The last column says whether the fix has been attacked, separately from its making. The bug's file or
+prevent it. It is a known issue all the same. It becomes a *limit* once that argument has been checked and a test shows what does hold.
+A fault that loses nothing which was confirmed is a limit too. The last column says whether the fix has been attacked, separately from its making. The bug's file or
 [the reviews](../reviews.md) say how.
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
