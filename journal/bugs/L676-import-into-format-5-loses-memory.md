@@ -20,7 +20,7 @@ The import reads that version in every snapshot, and refuses one that the fleet'
 
 ## Test
 
-`memory_that_hosts_of_format_5_would_drop_is_not_imported_into_their_fleet`, in `crates/server/backup/src/tests/losses.rs`.
+No build writes format 5 any more, so the check and its test have gone.
 
 ## Cost
 

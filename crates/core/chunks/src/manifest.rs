@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roost_types::{Kind, LogName, PAGE_BYTES, Position};
+use roost_types::{LogName, PAGE_BYTES, Position};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::frames::Frames;
@@ -29,7 +29,7 @@ impl Manifest {
         Self(Arc::new(layout))
     }
 
-    /// Whether some pages are stored as patches, which format 5 cannot hold.
+    /// Whether some pages are stored as patches.
     pub fn has_patches(&self) -> bool {
         !self.0.patches.is_empty()
     }
@@ -37,12 +37,6 @@ impl Manifest {
     /// How much it holds: pages that are not zero, and its map.
     pub fn live_bytes(&self) -> u64 {
         bytes_of(self.0.packs.values().map(Pack::live))
-    }
-
-    /// How much of that is no longer its image's.
-    pub fn written_bytes(&self) -> u64 {
-        let packs = self.0.packs.values().filter(|pack| pack.id.log.kind != Kind::Image);
-        bytes_of(packs.map(Pack::live))
     }
 
     /// How much of it lies in the packs of `log`, and so is not shared with an ancestor.

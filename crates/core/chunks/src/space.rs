@@ -98,7 +98,7 @@ impl Space {
         }))
     }
 
-    /// Has its commits store small changes as patches, once the fleet has format 6. That suits memory,
+    /// Has its commits store small changes as patches. That suits memory,
     /// whose changed pages were read first, and differ in a few words.
     pub fn with_patches(self) -> Self {
         self.0.state.lock().takes_patches = true;

@@ -77,8 +77,7 @@ impl Log {
     /// The life that a token is for, if it is made now: that of the machine which has the name, or
     /// else of the next to have it. `hint` is as for [`Log::tail_near`].
     ///
-    /// A free name gets a tombstone that reserves the next machine's mark. Format 5 has no place for
-    /// that, so there the token goes by the epoch alone.
+    /// A free name gets a tombstone that reserves the next machine's mark.
     pub async fn life_for_token(&self, hint: Position, class: Class) -> Result<Life, FenceError> {
         self.retry_claim(|| async move {
             let tail = self.tail_near(hint, class).await?;
@@ -86,7 +85,7 @@ impl Log {
             if let Some(machine) = last.and_then(Record::machine) {
                 return Ok(Ok(machine.life()));
             }
-            if last.and_then(Record::next_mark).is_some() || !self.fence.env.formats().has_v6() {
+            if last.and_then(Record::next_mark).is_some() {
                 return Ok(Ok(Record::next_life(last)));
             }
             // The tombstone would hide that a machine which was born there has been lost.

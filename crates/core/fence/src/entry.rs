@@ -33,17 +33,12 @@ enum Footer {
     /// Its hash also covers the log's name, which the record does not hold. So an entry that was
     /// copied or restored under another name is not taken for that name's state.
     Named = 2,
-    /// Like [`Footer::Named`], and says that [`Machine::keeps_running`] is set. From format 6 on
-    /// the record says so itself.
+    /// Like [`Footer::Named`], and says that [`Machine::keeps_running`] is set. Only formats 3
+    /// to 5 wrote it.
     KeepsRunning = 3,
 }
 
 impl Footer {
-    fn of(record: &Record, format: FleetFormat) -> Self {
-        let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
-        if keeps_running && format < FleetFormat::V6 { Self::KeepsRunning } else { Self::Named }
-    }
-
     fn parse(digit: u8) -> Result<Self, DecodeError> {
         match digit.wrapping_sub(b'0') {
             1 => Ok(Self::Plain),
@@ -99,9 +94,9 @@ pub fn base_after(
 ///
 /// # Panics
 /// If the record has a required field that `format` has no place for. Whoever sets such a field
-/// must first ask [`Formats::has_v6`].
+/// must first ask [`Formats::has_v7`].
 pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
-    let footer = Footer::of(record, format);
+    let footer = Footer::Named;
     let encode =
         |record: &Record| record.encode(format).unwrap_or_else(|why| panic!("{log}: {why}"));
     let (mut bytes, mark) = match record.base {
@@ -187,7 +182,7 @@ mod tests {
         Some(Record { state: State::Machine(machine.into()), ..*record })
     }
 
-    /// Records of every kind, with all that format 5 can say.
+    /// Records of every kind, with all that format 5 could say.
     fn old_records() -> Vec<Record> {
         let records = Vec::from_iter(samples().into_iter().map(format5::Record::thaw));
         records.iter().filter_map(running).chain(records.clone()).collect()
@@ -222,47 +217,25 @@ mod tests {
     #[test]
     fn all_that_a_record_of_format_5_says_comes_back_in_either_format() {
         for record in old_records() {
-            for format in [FleetFormat(5), FleetFormat::V6] {
+            for format in [FleetFormat::OLDEST, FleetFormat::NEWEST] {
                 assert_eq!(read(&trailer(&vole(), &record, format)).as_ref(), Some(&record));
             }
         }
     }
 
     #[test]
-    #[should_panic(expected = "Tombstone.next_mark needs format 6")]
-    fn a_required_field_is_never_left_out_of_an_entry_of_format_5() {
-        let tombstone = record::Tombstone { next_mark: Some(7), ..Default::default() };
-        let record = Record { state: State::Tombstone(tombstone), ..old_records()[0] };
-        assert_eq!(read(&trailer(&vole(), &record, FleetFormat::V6)).as_ref(), Some(&record));
-        trailer(&vole(), &record, FleetFormat(5));
-    }
-
-    #[test]
     fn a_later_builds_field_is_carried_along_if_it_is_ignorable_and_otherwise_named_in_an_error() {
         let record = Record { state: State::Tombstone(Default::default()), ..old_records()[0] };
-        let mut bytes = record.encode(FleetFormat::V6).unwrap();
+        let mut bytes = record.encode(FleetFormat::NEWEST).unwrap();
         assert_eq!(bytes.pop(), Some(0), "it ends with the tombstone's empty list");
         let with =
             |is_required: u8| [&bytes, &b"\x01\x05later"[..], &[is_required, 1, 42]].concat();
-        let formats = Formats::up_to(FleetFormat::V6);
+        let formats = Formats::up_to(FleetFormat::NEWEST);
 
         let read = Record::decode(&with(0), &formats).unwrap();
-        assert_eq!(read.encode(FleetFormat::V6), Ok(with(0)));
+        assert_eq!(read.encode(FleetFormat::NEWEST), Ok(with(0)));
         let unknown =
             DecodeError::UnknownField { what: Record::NAME, field: "Tombstone.later".into() };
         assert_eq!(Record::decode(&with(1), &formats), Err(unknown));
-    }
-
-    #[test]
-    fn an_entry_of_format_6_tells_its_reader_that_the_format_has_risen() {
-        let entry = |format| trailer(&vole(), &old_records()[0], format);
-        let formats = Formats::up_to(FleetFormat::V6);
-        parse(&vole(), &entry(FleetFormat(5)), &formats).unwrap();
-        assert!(!formats.has_v6());
-        parse(&vole(), &entry(FleetFormat::V6), &formats).unwrap();
-        assert!(formats.has_v6());
-
-        let held_back = parse(&vole(), &entry(FleetFormat::V6), &Formats::up_to(FleetFormat(5)));
-        assert_eq!(held_back, Err(DecodeError::Version { what: Record::NAME, found: 7, known: 6 }));
     }
 }

@@ -34,7 +34,6 @@ mod evidence;
 pub mod fleet;
 pub mod fork;
 pub mod gc;
-mod held_up;
 pub mod holdings;
 pub mod image;
 pub mod index;

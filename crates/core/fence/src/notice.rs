@@ -43,12 +43,10 @@ impl RecentIntents {
 }
 
 impl Fence {
-    /// Changes `notice`. Hosts of a fleet in format 5 need none, since they list everything regularly.
+    /// Changes `notice`.
     pub async fn post(&self, notice: Notice) -> Result<(), StoreError> {
-        if self.env.formats().has_v6() {
-            let body = vec![format!("{:016x}", self.env.random()).into()];
-            self.bucket.put(notice.key(), body, Condition::None, Class::Suspend).await?;
-        }
+        let body = vec![format!("{:016x}", self.env.random()).into()];
+        self.bucket.put(notice.key(), body, Condition::None, Class::Suspend).await?;
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! What a log entry says. Each record is whole: the last entry of a log, with its [`Base`] if it
 //! has one, is all that a reader needs.
 
-pub mod format5;
+pub(crate) mod format5;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -362,19 +362,16 @@ impl State {
 impl Record {
     /// What to call it in an error.
     pub const NAME: &str = "a log entry";
-    const VERSIONS: Versions = Versions { name: Self::NAME, untagged: 6, tagged: 7 };
+    const VERSIONS: Versions = Versions { name: Self::NAME, untagged: Some(6), tagged: 7 };
 
     /// Its bytes in `format`, unless it has a required field that `format` has no place for.
     pub fn encode(&self, format: FleetFormat) -> Result<Vec<u8>, NeedsNewerFormat> {
-        match format >= FleetFormat::V6 {
-            true => Self::VERSIONS.encode(self, format),
-            false => Self::VERSIONS.encode(&format5::Record::freeze(self.clone())?, format),
-        }
+        Self::VERSIONS.encode(self, format)
     }
 
     /// Reads a record of any format that `formats` reads. See [`Versions::decode`].
     pub fn decode(bytes: &[u8], formats: &Formats) -> Result<Self, DecodeError> {
-        match bytes.first() == Some(&Self::VERSIONS.untagged) {
+        match bytes.first().copied() == Self::VERSIONS.untagged {
             true => Self::VERSIONS.decode(bytes, formats).map(format5::Record::thaw),
             false => Self::VERSIONS.decode(bytes, formats),
         }

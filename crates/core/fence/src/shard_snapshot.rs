@@ -21,7 +21,7 @@ pub type Digest = [u8; blake3::OUT_LEN];
 pub struct ShardSnapshot(pub Vec<Row>);
 
 impl ShardSnapshot {
-    const VERSIONS: Versions = Versions { name: "a shard snapshot", untagged: 5, tagged: 6 };
+    const VERSIONS: Versions = Versions { name: "a shard snapshot", untagged: Some(5), tagged: 6 };
 
     fn encode(&self, format: FleetFormat) -> Vec<u8> {
         Self::VERSIONS.encode(self, format).expect("a row has no required fields")

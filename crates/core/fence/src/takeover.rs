@@ -53,7 +53,7 @@ impl LeaseEnd {
     /// Whether its holder may have crashed, as far as its format can say. One of format 5 did not
     /// hand over at a SIGTERM, so each of its clean exits would otherwise be taken for a crash.
     pub fn tells_of_a_crash(self) -> bool {
-        !self.is_handed_over && self.max_format.is_none_or(|format| format >= FleetFormat::V6)
+        !self.is_handed_over && self.max_format.is_none_or(|format| format > FleetFormat(5))
     }
 }
 
@@ -117,7 +117,7 @@ impl Fence {
         if let Some(unix_ms) = end.gap_unix_ms {
             self.record_gap(unix_ms).await?;
         }
-        let layouts = Layout::possible(end.incarnation, self.env.formats());
+        let layouts = Layout::possible(end.incarnation);
         let keys = Vec::from_iter(layouts.iter().map(|layout| layout.key(end.incarnation)));
         Ok(self.bucket.delete(&keys, Class::Background).await?)
     }

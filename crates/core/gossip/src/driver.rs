@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use roost_types::codec::Format;
-use roost_types::{Env, Incarnation, IncarnationId, Instant, Network, Row, Service, Value};
+use roost_types::{Env, Incarnation, IncarnationId, Instant, Network, Service};
 use tokio::sync::Notify;
 
 use crate::compression::{bundle, unbundle};
@@ -73,16 +73,6 @@ impl Driver {
                 () = self.env.sleep_until(wake_at) => {}
             }
         }
-    }
-
-    /// As much of `row` as every host of the fleet can read.
-    pub fn in_fleets_format(&self, mut row: Row) -> Row {
-        if let Value::Machine(machine) = &mut row.value
-            && !self.env.formats().has_v6()
-        {
-            *machine = machine.untagged();
-        }
-        row
     }
 
     pub fn read(&self) -> MappedRwLockReadGuard<'_, Protocol> {

@@ -199,7 +199,7 @@ impl Gossip {
         self.0.step(|protocol, _| protocol.set_summary(summary));
     }
 
-    /// Tells the fleet the zone of this incarnation, and of all later ones. It needs format 6.
+    /// Tells the fleet the zone of this incarnation, and of all later ones.
     pub fn set_zone(&self, zone: Zone) {
         self.0.step(|protocol, _| protocol.set_zone(zone));
     }
@@ -318,7 +318,6 @@ impl Gossip {
     /// limit allows. A row that loses or is known already is not written, unless its author is
     /// dead or this host owns the machine: then this host becomes its author.
     pub fn publish(&self, row: Row) {
-        let row = self.0.in_fleets_format(row);
         if self.0.step(|protocol, now| protocol.publish(row, now)) {
             self.0.meters.rows_written.increment(1);
         }
@@ -333,7 +332,7 @@ impl Gossip {
             rows.sort_by_key(|row| row.machine().map(|machine| machine.owner));
             return rows.into_iter().for_each(|row| self.publish(row));
         }
-        for row in rows.into_iter().map(|row| self.0.in_fleets_format(row)) {
+        for row in rows {
             let is_news = self.0.step(|protocol, now| protocol.publish_for_copying(row, now));
             self.0.meters.rows_written.increment(is_news.into());
         }
@@ -342,7 +341,6 @@ impl Gossip {
     /// Keeps a row that was heard in an answer or read from the bucket as a *hint*: it is seen on
     /// this host alone, until gossip brings it.
     pub fn learn(&self, row: Row) {
-        let row = self.0.in_fleets_format(row);
         self.0.step(|protocol, now| protocol.replica.learn(row, now));
     }
 

@@ -17,9 +17,7 @@ pub(crate) async fn answer(
     request: &[u8],
     deadline: Instant,
 ) -> Bytes {
-    // The format may have risen while a host of the old one is leaving, and still forwards calls.
-    let format = Request::VERSIONS.format_of(request);
-    let mut outcome = match Request::VERSIONS.decode(request, local.env.formats()) {
+    let outcome = match Request::VERSIONS.decode(request, local.env.formats()) {
         Ok(request @ Request { trace: Some(id), .. }) => {
             let (machine, relays) = (request.call.machine().cloned(), request.pass_on_to.is_some());
             let outcome = id.follow(answer_for_client(local, request, deadline)).await;
@@ -30,16 +28,9 @@ pub(crate) async fn answer(
         Ok(request) => execute_or_relay(local, request, deadline).await,
         Err(error) => Err(RouteError::Failed(Code::Unavailable.because(error))),
     };
-    if let Err(RouteError::Failed(error) | RouteError::Later(error)) = &mut outcome
-        && error.code == Code::Unsynced
-        && format < FleetFormat::V6
-    {
-        error.code = Code::Unavailable;
-    }
-    let response = Response(outcome);
-    let encode = |format| Response::VERSIONS.encode(&response, format);
     // No host holds a required field until every host with a lease reads it.
-    encode(format).or_else(|_| encode(FleetFormat::V6)).expect("format 6 holds any field").into()
+    let response = Response::VERSIONS.encode(&Response(outcome), FleetFormat::NEWEST);
+    response.expect("the newest format holds any field").into()
 }
 
 /// A call that waits keeps one of the peer port's permits. Each host limits its own callers, but a
@@ -140,7 +131,7 @@ pub(crate) async fn execute(
             Ok(local.machines.borrow_ahead(&name, wants_all, deadline).await)
         }
         Call::Lend(hashes) => Ok(Answer::Pack(Some(local.host.parts.chunks.lend(hashes).await))),
-        Call::FetchAhead { name } => Ok(local.machines.fetch_ahead(&name, deadline).await),
+        Call::FetchAhead { .. } => Ok(Answer::Done),
         Call::CheckShare { origin, image } => {
             Ok(local.host.homes.shares.answer(&local.fence, &origin, image).await)
         }

@@ -44,7 +44,7 @@ impl Lenders {
     /// released it is expected back.
     pub fn note_takeover(&self, name: &Name, was_released: bool) {
         let last = self.gossip.author_of(&LogName::machine(name)).map(|it| it.incarnation);
-        if let Some(last) = last.filter(|it| it.address != self.me && self.env.formats().has_v6()) {
+        if let Some(last) = last.filter(|it| it.address != self.me) {
             let now = self.env.now();
             let awaited_until = if was_released { now + RETURN_WITHIN } else { now };
             self.last_hosts.insert(name.clone(), (last.host, awaited_until), now);

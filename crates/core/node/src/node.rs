@@ -33,7 +33,7 @@ use crate::tuning::background::LEAVE_BEHIND_FOR;
 use crate::tuning::liveness::LAST_ANSWERS;
 use crate::tuning::machine::FORGET_KILL_AFTER;
 use crate::tuning::routing::NETWORK_DELAY;
-use crate::{background, handler, reconcile, zones};
+use crate::{background, handler, reconcile};
 
 impl Node {
     /// Takes a lease, however long the bucket is away, and begins to join the fleet.
@@ -42,7 +42,7 @@ impl Node {
         let (lease, watched) = take_lease(&config, &parts).await;
         let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.incarnation().clone());
         if let Some(zone) = config.zone.clone() {
-            env.spawn(zones::announce(env.clone(), gossip.clone(), zone));
+            gossip.set_zone(zone);
         }
         let fence = Fence::new(env.clone(), parts.bucket.clone());
         let delete_queue = DeleteQueue::start(fence.clone());

@@ -46,7 +46,7 @@ impl ShareChecks {
         image: Option<ImageEntry>,
     ) -> Result<bool, FenceError> {
         let home = home_of(&self.gossip, &origin.parent.prefix());
-        if let Some(home) = home.filter(|it| it.address != self.me && self.env.formats().has_v6()) {
+        if let Some(home) = home.filter(|it| it.address != self.me) {
             let call = Call::CheckShare { origin: origin.clone(), image };
             let deadline = self.env.now() + SHARE_HOME_PATIENCE;
             if let Ok(Answer::Done) = self.peers.call(Route::to(&home), call, deadline).await {

@@ -11,18 +11,6 @@ use roost_gossip::{Gossip, Member, Status};
 use roost_types::{Env, Incarnation, Instant, Network, Zone};
 
 use crate::calls::{Answer, Call, Peers, Route, ZoneRoom};
-use crate::tuning::reconcile::POLL_INTERVAL;
-
-/// Tells the fleet this host's `zone`, as soon as all its hosts can read that.
-pub(crate) async fn announce(env: Env, gossip: Gossip, zone: Zone) {
-    if !env.formats().has_v6() {
-        tracing::warn!(%zone, "--zone has no effect until the fleet's format has risen to 6");
-    }
-    while !env.formats().has_v6() {
-        env.sleep_coarsely(POLL_INTERVAL).await;
-    }
-    gossip.set_zone(zone);
-}
 
 /// Every zone by name, going by the replica.
 pub(crate) fn room(gossip: &Gossip) -> Vec<ZoneRoom> {

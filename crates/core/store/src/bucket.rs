@@ -165,11 +165,6 @@ impl Bucket {
         &self.limiter
     }
 
-    /// When the bucket last answered an upload. The liveness thread may ask.
-    pub fn upload_landed_at(&self) -> Option<Instant> {
-        self.queue_ahead.answered_at()
-    }
-
     /// Reads part of an object.
     pub async fn get(&self, key: &str, part: Part, class: Class) -> Result<Object, StoreError> {
         let progress = Progress::default();

@@ -19,10 +19,6 @@ impl QueueAhead {
         self.answered_nanos.store(answered.as_nanos(), Relaxed);
     }
 
-    pub fn answered_at(&self) -> Option<Instant> {
-        Some(self.answered_nanos.load(Relaxed)).filter(|&it| it > 0).map(Instant::from_nanos)
-    }
-
     /// When the last was answered, if it was ahead of a call that was `sent` then, and the call had to wait.
     pub fn moved_at(&self, sent: Instant) -> Option<Instant> {
         let answered = Instant::from_nanos(self.answered_nanos.load(Relaxed));

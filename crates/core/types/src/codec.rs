@@ -32,65 +32,64 @@ pub trait Format: Serialize + DeserializeOwned {
     }
 }
 
-/// The two encodings of a type that is stored or sent on its own, and holds
+/// The version bytes of a type that is stored or sent on its own, and holds
 /// [tagged fields](crate::codec::tagged).
 #[derive(Clone, Copy, Debug)]
 pub struct Versions {
     /// What to call it in an error.
     pub name: &'static str,
-    /// Its version byte in format 5.
-    pub untagged: u8,
+    /// Its version byte up to format 5, if it was stored then and so must still be read.
+    pub untagged: Option<u8>,
     /// Its version byte from format 6 on.
     pub tagged: u8,
 }
 
 impl Versions {
-    /// The bytes of `value` in `format`.
+    /// The bytes of `value`, unless it has a required field that hosts of `format` do not know.
     pub fn encode(
         self,
         value: &impl Serialize,
         format: FleetFormat,
     ) -> Result<Vec<u8>, NeedsNewerFormat> {
-        match format >= FleetFormat::V6 {
-            true => tagged::encode(self.tagged, Tags::Present, value),
-            false => tagged::encode(self.untagged, Tags::Absent, value),
-        }
+        tagged::encode(self.tagged, Tags::of(format), value)
     }
 
-    /// The format to answer these bytes in, if their sender is to read the answer.
-    pub fn format_of(self, bytes: &[u8]) -> FleetFormat {
-        if bytes.first() == Some(&self.tagged) { FleetFormat::V6 } else { FleetFormat::OLDEST }
-    }
-
-    /// Reads either encoding, if `formats` reads it.
+    /// Reads any encoding that `formats` reads.
     ///
-    /// The tagged one shows that the fleet has reached format 6, so `formats` advances. Otherwise a
-    /// host that had yet to hear of the rise could hold a field that it is unable to write back.
+    /// A required field that only the newest format has shows that the fleet has reached that format,
+    /// so `formats` advances. Otherwise a host that had yet to hear of the rise could hold a field
+    /// that it is unable to write back.
     pub fn decode<T: DeserializeOwned>(
         self,
         bytes: &[u8],
         formats: &Formats,
     ) -> Result<T, DecodeError> {
-        let known = if formats.max() >= FleetFormat::V6 { self.tagged } else { self.untagged };
         match bytes.split_first() {
             None => Err(DecodeError::Malformed(self.name)),
-            Some((&found, body)) if found == self.untagged => {
+            Some((&found, body)) if Some(found) == self.untagged => {
                 tagged::decode(self.name, Tags::Absent, body)
             }
-            Some((&found, body)) if found == known => {
-                let value = tagged::decode(self.name, Tags::Present, body)?;
-                formats.advance_to(FleetFormat::V6);
-                Ok(value)
+            Some((&found, body)) if found == self.tagged => {
+                match tagged::decode(self.name, Tags::of(formats.current()), body) {
+                    Err(DecodeError::UnknownField { .. }) => {
+                        let value = tagged::decode(self.name, Tags::of(formats.max()), body)?;
+                        formats.advance_to(formats.max());
+                        Ok(value)
+                    }
+                    outcome => outcome,
+                }
             }
-            Some((&found, _)) => Err(DecodeError::Version { what: self.name, found, known }),
+            Some((&found, _)) => {
+                Err(DecodeError::Version { what: self.name, found, known: self.tagged })
+            }
         }
     }
 }
 
-/// The fleet is still at format 5, which has no place for this field or feature.
+/// The fleet is still at format 6, which has no place for this field or feature.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "{0} needs format 6, which the fleet moves to once every host has been upgraded. \
+    "{0} needs format 7, which the fleet moves to once every host has been upgraded. \
      `roost fleet show` names those that have not"
 )]
 pub struct NeedsNewerFormat(pub String);

@@ -17,13 +17,10 @@ pub struct FleetFormat(pub u32);
 impl FleetFormat {
     /// The oldest format that this build writes, and whose hosts it runs beside. It reads what all
     /// earlier ones have stored.
-    pub const OLDEST: Self = Self(5);
+    pub const OLDEST: Self = Self(6);
     /// The newest format that this build knows.
     pub const NEWEST: Self = Self::V7;
 
-    /// From here on records and calls have [tagged fields](crate::codec::tagged). It is the one gate for
-    /// all that a host of format 5 cannot read.
-    pub const V6: Self = Self(6);
     /// The one gate for all that a host of format 6 cannot read.
     pub const V7: Self = Self(7);
 
@@ -72,16 +69,6 @@ impl Formats {
     /// The format that this process writes. It may lag behind the fleet's, and is never ahead.
     pub fn current(&self) -> FleetFormat {
         FleetFormat(self.current.load(SeqCst))
-    }
-
-    /// Whether this process may write and send what only format 6 has. Once true, always true.
-    pub fn has_v6(&self) -> bool {
-        self.current() >= FleetFormat::V6
-    }
-
-    /// Refuses `feature`, in words for a client, until the fleet has reached format 6.
-    pub fn require_v6(&self, feature: &str) -> Result<(), NeedsNewerFormat> {
-        if self.has_v6() { Ok(()) } else { Err(NeedsNewerFormat(feature.to_owned())) }
     }
 
     /// Whether this process may write and send what only format 7 has. Once true, always true.

@@ -56,8 +56,7 @@ pub async fn run(
 
     // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
     importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
-    let fits =
-        async |item: &Item| crate::format::check(env, backup, item, env.formats().current()).await;
+    let fits = async |item: &Item| Ok(item.record.encode(env.formats().current()).map(drop)?);
     let problems = each(&importer.progress, "Checking the format", &due, fits).await;
     crate::ensure_none(&problems, "nothing was imported")?;
     importer.bucket.read_clock(roost_fence::fleet::KEY).await.context("cannot use the bucket")?;

@@ -52,11 +52,6 @@ impl Item {
         self.record.machine()?.settings.volume.as_ref().map(LogName::volume)
     }
 
-    pub fn snapshots(&self) -> impl Iterator<Item = &Snapshot> {
-        let of_machine = self.record.machine().into_iter().flat_map(|it| it.snapshots());
-        of_machine.chain(self.record.image().map(|image| &image.snapshot))
-    }
-
     pub fn packs(&self) -> BTreeSet<PackId> {
         self.record.packs(&self.log)
     }

@@ -8,7 +8,6 @@ mod backup;
 mod check;
 mod copier;
 mod export;
-mod format;
 mod import;
 mod item;
 mod keys;

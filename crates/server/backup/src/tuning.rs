@@ -22,5 +22,3 @@ pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(120);
 pub const MAX_TOMBSTONE_BYTES: u64 = 128;
 /// How many times an export lists the fleet, while machines are deleted before their turn.
 pub const MAX_LISTINGS: usize = 8;
-/// The cache through which the first page of a device state is read.
-pub const DEVICE_CACHE_BYTES: u64 = 16 << 20;

@@ -105,7 +105,6 @@ impl Machine {
         let launch = Launch {
             outbound: None,
             clock: None,
-            has_v6: true,
             console: Default::default(),
             name: self.name.clone(),
             settings: Settings::default(),

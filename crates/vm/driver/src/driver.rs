@@ -105,8 +105,6 @@ pub struct Launch {
     pub console: Console,
     /// What its clock is set by, unless that is this computer's wall clock.
     pub clock: Option<Clock>,
-    /// Whether every host can read a device state of format 6, which newer hardware needs.
-    pub has_v6: bool,
 }
 
 /// The memory of a host's computer, or of its control group if that has less.

@@ -192,7 +192,6 @@ impl Builder {
             resume,
             outbound: outbound.then(|| Arc::new(OpenGate) as _),
             clock: None,
-            has_v6: self.shop.env.formats().has_v6(),
             console: Default::default(),
         };
         Ok(self.shop.driver.start(launch).await?)

@@ -150,11 +150,8 @@ impl Direct {
             (Chunks::new(env.clone(), bucket.clone(), cache), scratch.path().join("work"));
         let shop = Arc::new(Workshop::new(env, bucket, chunks, Arc::new(driver), work, None));
         let made = match shop.find(name).await.context("cannot use the bucket")? {
-            None if self.replaces && shop.env.formats().has_v6() => {
-                self.replace(&shop, scratch.path()).await
-            }
+            _ if self.replaces => self.replace(&shop, scratch.path()).await,
             None => self.make(&shop, scratch.path()).await,
-            Some(_) if self.replaces => self.replace(&shop, scratch.path()).await,
             Some(_) => bail!("there is already an image {name}; --replace moves its name"),
         };
         fence.give_notice().await;
@@ -170,7 +167,7 @@ impl Direct {
         sizes
     }
 
-    /// Builds under the image's own name, as every format allows.
+    /// Builds under the image's own name.
     async fn make(&self, shop: &Arc<Workshop>, scratch: &Path) -> anyhow::Result<()> {
         let build = Some(shop.records.new_id().into_bytes());
         let first = Image { build, ..Image::blank(self.sizes().or_default()) };
@@ -185,7 +182,6 @@ impl Direct {
 
     /// Builds as a host would, so that the hosts clear up if this command dies.
     async fn replace(&self, shop: &Arc<Workshop>, scratch: &Path) -> anyhow::Result<()> {
-        shop.env.formats().require_v6("--replace")?;
         let titles = vec![Title::from(&self.name)];
         let order = Order { titles, replaces: true, sizes: self.sizes(), ..Order::default() };
         let id = shop.take_order(&shop.record_order(order, None).await?).await?.0.id;

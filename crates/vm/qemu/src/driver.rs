@@ -246,12 +246,12 @@ impl Shared {
     async fn boot(self: &Arc<Self>, mut launch: Launch) -> Result<Vm, GuestError> {
         let under_kvm = self.boots_under_kvm(&launch).await?;
         let boot = Boot::read(&*launch.disk).await?;
-        let model = self.cpu_model.filter(|_| under_kvm && launch.has_v6);
+        let model = self.cpu_model.filter(|_| under_kvm);
         let platform = self.installed.platform(under_kvm, model);
-        let mut hardware = Hardware::new(under_kvm && launch.has_v6);
+        let mut hardware = Hardware::new(under_kvm);
         hardware.cpu_model = model.map(|it| it.as_str().into());
-        hardware.has_3dnow = !under_kvm && launch.has_v6;
-        hardware.has_balloon = launch.has_v6;
+        hardware.has_3dnow = !under_kvm;
+        hardware.has_balloon = true;
         let saved = DeviceState::for_boot(platform, hardware);
         let config = config_of(&launch, &saved)?;
         let unchecked = match &launch.volume {
@@ -353,14 +353,13 @@ impl Shared {
             if self.accel == Accel::ProvenKvm && is_images {
                 self.boots_under_kvm(launch).await?;
             }
-            let could_be_confined = saved.may_nest() && launch.has_v6;
-            if is_images && could_be_confined && self.boots_under_kvm(launch).await? {
+            if is_images && saved.may_nest() && self.boots_under_kvm(launch).await? {
                 return Err(GuestError::CannotResume(
                     "it was saved with nested virtualization".into(),
                 ));
             }
             let lacks_model = self.cpu_model.is_some() && saved.cpu_model()? != self.cpu_model;
-            if is_images && lacks_model && launch.has_v6 {
+            if is_images && lacks_model {
                 return Err(GuestError::CannotResume(
                     "it was not saved on this host's --cpu-model".into(),
                 ));

@@ -9,7 +9,7 @@ use roost_node::{Access, Credential, Force, Permit, REQUEST_DEADLINE};
 use roost_sim::{
     Ask, BucketFault, Call, Failure, Host, Setup, SimGuest, Symptom, Trouble, Work, World,
 };
-use roost_types::{Code, Epoch, FleetFormat, Kind, Name};
+use roost_types::{Code, Epoch, Kind, Name};
 
 use crate::script::*;
 
@@ -138,22 +138,6 @@ fn force_does_not_wait_behind_a_call_that_waits_for_the_sync() {
                 world.pass_ms(12_000).await;
                 assert_is_forced_at_once(world, asks[forced].clone(), &name).await;
             });
-        });
-    }
-}
-
-#[test]
-fn in_a_fleet_of_format_5_only_the_owner_can_force_and_other_hosts_say_so() {
-    for which in 0..3 {
-        scenario_times(1, Setup { max_format: Some(FleetFormat(5)), ..hosts(2) }, async |world| {
-            let _hung = world.trouble(Trouble::Guest);
-            let (name, guest, ask) = about_to_end_by(world, which).await;
-            let (owner, others) = owner_and_others(world, &name);
-            guest.cache(Work::Volume, 1, FOR_EVER);
-            let refused = world.call_at(&others[0], ask.clone().forced(&name)).await;
-            assert_eq!(code(&refused), Some(Code::Unavailable));
-            assert!(format!("{refused:?}").contains("own host can force") && guest.is_alive());
-            world.call_at(&owner, ask.forced(&name)).await.expect("that takes no message");
         });
     }
 }

@@ -291,13 +291,6 @@ fn known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their
     assert!(!has_booted, "a host that had not crashed was replaced");
 }
 
-/// As beside a build of that format, which relays nothing.
-#[test]
-fn in_a_fleet_of_format_5_witnesses_wait_for_a_host_whose_link_narrows_in_a_burst() {
-    let setup = Setup { max_format: Some(roost_types::FleetFormat(5)), ..one_host(50) };
-    narrow_in_a_burst(setup.without_relays(), 1536, 2, false);
-}
-
 /// L1221. What has been sent stays on the link, though its caller is told at once that it has failed.
 #[test]
 fn a_host_does_not_fill_its_link_with_repeats_of_packs_that_are_broken_off() {

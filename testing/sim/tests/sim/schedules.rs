@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_sim::{Ask, Setup, World};
-use roost_types::{Code, FleetFormat, Name, Result, Schedule, Update};
+use roost_types::{Name, Result, Schedule, Update};
 
 use crate::script::*;
 
@@ -123,16 +123,6 @@ fn a_move_does_not_cut_a_stay_short_and_a_suspend_does() {
             assert_eq!(world.guests().is_empty(), is_suspended);
         });
     }
-}
-
-#[test]
-fn a_fleet_of_format_5_refuses_a_schedule() {
-    scenario_times(1, Setup { max_format: Some(FleetFormat(5)), ..hosts(2) }, async |world| {
-        for name in populate(world, "m", 4, 200).await {
-            assert_eq!(set_period(world, &name, 60).await.unwrap_err().code, Code::Unprocessable);
-            set_period(world, &name, 0).await.expect("that changes nothing");
-        }
-    });
 }
 
 #[test]

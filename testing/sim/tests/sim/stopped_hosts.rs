@@ -239,23 +239,28 @@ fn the_rescue_of_a_dead_hosts_machine_does_not_take_it_from_a_later_owner_that_i
 #[test]
 fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
     for (how, within_s) in [("stop", 35), ("kill", 32), ("crash", 12), ("exit", 8)] {
-        scenario_times(2, Setup { max_format: Some(FleetFormat(5)), ..hosts(1) }, async |world| {
-            let (machine, old) = (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
-            *world.max_format.lock() = None;
-            let new = [world.add_host(), world.add_host()];
-            let has_risen = || new.iter().any(|host| host.env.formats().has_v6());
-            world.pass_ms(5000).await;
-            is_kept_through(world, machine, 18_000, async {}).await;
-            world.pass_ms(30_000).await;
-            assert!(!has_risen());
-            let _stopped = (how == "stop").then(|| world.pause(&old));
-            assert!(!matches!(how, "kill" | "crash") || world.kill(&old));
-            if how == "crash" {
-                world.send_crash_monitor(&old).await;
-            }
-            assert!(how != "exit" || world.terminate(&old).await);
-            assert!(world.until(seconds(within_s), has_risen).await, "{how}");
-        });
+        scenario_times(
+            2,
+            Setup { max_format: Some(FleetFormat::OLDEST), ..hosts(1) },
+            async |world| {
+                let (machine, old) =
+                    (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
+                *world.max_format.lock() = None;
+                let new = [world.add_host(), world.add_host()];
+                let has_risen = || new.iter().any(|host| host.env.formats().has_v7());
+                world.pass_ms(5000).await;
+                is_kept_through(world, machine, 18_000, async {}).await;
+                world.pass_ms(30_000).await;
+                assert!(!has_risen());
+                let _stopped = (how == "stop").then(|| world.pause(&old));
+                assert!(!matches!(how, "kill" | "crash") || world.kill(&old));
+                if how == "crash" {
+                    world.send_crash_monitor(&old).await;
+                }
+                assert!(how != "exit" || world.terminate(&old).await);
+                assert!(world.until(seconds(within_s), has_risen).await, "{how}");
+            },
+        );
     }
 }
 

@@ -4,7 +4,7 @@
 use futures::future::join;
 use roost_node::{MachineState, Timeout};
 use roost_sim::{Ask, BucketFault, Setup, Symptom, Trouble, Work, World, name};
-use roost_types::{Code, FleetFormat, LogName, Name, PAGES_PER_MIB, Settings};
+use roost_types::{Code, LogName, Name, PAGES_PER_MIB, Settings};
 
 use crate::script::*;
 
@@ -151,17 +151,13 @@ fn a_timeout_that_kills_can_be_removed_while_a_large_checkpoint_waits_for_the_bu
 
 #[test]
 fn a_checkpoint_whose_staging_meets_an_outage_blames_the_bucket() {
-    let blames =
-        [(Some(FleetFormat(5)), "the bucket has not taken"), (None, "waiting for the bucket")];
-    for (max_format, blame) in blames {
-        scenario_times(3, Setup { max_format, ..hosts(1) }, async |world| {
-            let name = &with_much_to_stage(world).await;
-            let stall = BucketFault { spares_leases: true, ..bucket(None, Symptom::NoLogWrites) };
-            let _stalled = world.break_bucket(stall);
-            let refusal = format!("{:?}", world.call(Ask::Checkpoint.of(name)).await);
-            assert!(refusal.contains(blame), "{refusal}");
-        });
-    }
+    scenario_times(3, hosts(1), async |world| {
+        let name = &with_much_to_stage(world).await;
+        let stall = BucketFault { spares_leases: true, ..bucket(None, Symptom::NoLogWrites) };
+        let _stalled = world.break_bucket(stall);
+        let refusal = format!("{:?}", world.call(Ask::Checkpoint.of(name)).await);
+        assert!(refusal.contains("waiting for the bucket"), "{refusal}");
+    });
 }
 
 /// L56. The owner is busy with the pause's sync until long after the other call has had its 502.

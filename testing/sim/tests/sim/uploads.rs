@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roost_fence::record::Machine;
 use roost_sim::{Ask, Failure, Fault, NarrowLink, Queue, Reply, Setup, Symptom, Work, World, name};
-use roost_types::{FleetFormat, LogName, Name, Settings};
+use roost_types::{LogName, Name, Settings};
 
 use crate::script::*;
 
@@ -353,23 +353,6 @@ fn every_write_is_flushed_in_a_minute_under_a_random_mix_of_saves_that_fills_the
                 .await;
         });
     }
-}
-
-#[test]
-fn a_fleet_of_format_5_flushes_in_a_minute_under_a_random_mix_of_sleeps_that_fills_the_link() {
-    scenario_times(3, Setup { max_format: Some(FleetFormat(5)), ..one_host() }, async |world| {
-        fill_the_link_at_random(world, Queue::InTurns, &[Ask::Suspend, Ask::Flush]).await;
-    });
-}
-
-#[test]
-fn a_fleet_of_format_5_flushes_in_a_minute_during_a_long_checkpoint_of_a_running_guest() {
-    scenario_times(1, Setup { max_format: Some(FleetFormat(5)), ..one_host() }, async |world| {
-        let (machine, _) = save_under_writes(world, Ask::Checkpoint).await;
-        let restore = Ask::Restore(record(world, &machine).checkpoints[0].id.clone());
-        patiently(world, restore, &machine).await.expect("it is whole");
-        assert!(is_resumed(world, &machine).await);
-    });
 }
 
 /// Three hosts on links of 8 MiB/s, the first of which has so many machines with `mib` of new memory.

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use roost_sim::{Ask, Call, Failure, NarrowLink, Queue, Reply, Setup, Work, World, name};
-use roost_types::{Code, FleetFormat, Kind, LogName, Name};
+use roost_types::{Code, Kind, LogName, Name};
 
 use crate::script::*;
 
@@ -161,19 +161,6 @@ fn a_copy_that_is_refused_makes_nothing() {
             assert_eq!(code(&world.call(fork_of(parent, &child)).await), Some(refusal));
         }
         assert_eq!([Kind::Machine, Kind::Volume].map(|kind| world.living(kind).len()), [2, 1]);
-    });
-}
-
-#[test]
-fn a_fleet_of_format_5_refuses_to_copy_a_volume() {
-    scenario_times(1, Setup { max_format: Some(FleetFormat::OLDEST), ..hosts(1) }, async |world| {
-        let (parent, host) = (create_with_volume(world).await, world.hosts().remove(0));
-        let node = host.node().expect("it has started");
-        let forking = host.process.run(async move {
-            let extras = roost_node::Extras { volume: Some(name("copy")), ..Default::default() };
-            node.fork_with((&parent).into(), None, None, &extras, None).await.map(drop)
-        });
-        assert!(forking.await.unwrap().unwrap_err().message.contains("format"));
     });
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_sim::{Host, Setup, World};
-use roost_types::FleetFormat;
 
 use crate::script::*;
 
@@ -65,16 +64,4 @@ fn a_zone_that_is_cut_off_hands_its_machines_over_and_is_a_zone_again_afterwards
         world.settle(false).await;
         assert!(world.hosts().iter().all(|host| zones_seen_by(host) == 6));
     });
-}
-
-#[test]
-fn no_zone_is_gossiped_in_a_fleet_of_format_5() {
-    scenario_times(
-        1,
-        Setup { zones: 3, max_format: Some(FleetFormat(5)), ..hosts(3) },
-        async |world| {
-            world.pass_ms(5000).await;
-            assert!(world.hosts().iter().all(|host| zones_seen_by(host) == 1));
-        },
-    );
 }

@@ -177,14 +177,13 @@ impl Commit<'_> {
     ) -> Result<(Vec<Item<'f>>, usize), ReadError> {
         let (bases, chains) = self.look_up(frozen, hot).await?;
         let host = self.source.chunks;
-        let may_patch = frozen.takes_patches && host.0.env.formats().has_v6();
         let room = (2 * PATCH_CHUNKS.end).saturating_sub(self.source.layout.patch_chunks());
         let comparison = Comparison {
             cache: host.0.cache.clone(),
             unsaved: frozen.unsaved.clone(),
             bases,
             chains,
-            room_chunks: if may_patch { room } else { 0 },
+            room_chunks: if frozen.takes_patches { room } else { 0 },
         };
         let compare = move || (comparison.changes(), comparison);
         let (changes, Comparison { bases, chains, .. }) =

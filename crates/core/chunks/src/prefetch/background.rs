@@ -169,17 +169,7 @@ impl Background {
     }
 }
 
-impl Chunks {
-    /// Brings all of a space into the cache but what is still its image's, if there is room. What
-    /// is there already is not read again.
-    pub async fn prefetch_written(&self, manifest: &Manifest) -> Result<(), ReadError> {
-        let (unused, probationary) = self.0.cache.room_in_chunks();
-        if manifest.written_bytes() / PAGE_BYTES as u64 <= unused.max(probationary) {
-            run(self, manifest, Target::Space(Coverage::Written, Arc::default())).await?;
-        }
-        Ok(())
-    }
-}
+impl Chunks {}
 
 enum Target {
     Pages(Vec<u64>),

@@ -8,7 +8,7 @@ use roost_chunks::{
     Cache, Chunks, Frozen, InUse, Manifest, MemoryMedium, PageRun, ReadBack, Space, verify,
 };
 use roost_store::Class;
-use roost_types::{FleetFormat, PAGE_BYTES};
+use roost_types::PAGE_BYTES;
 
 use crate::rig::{Rig, buffer_for, read, run, sendable};
 
@@ -56,8 +56,6 @@ enum Step {
         run: PageRun,
         rounds: Vec<u8>,
     },
-    /// The fleet moves from format 5 to 6, unless it has.
-    RaiseFormat,
     Read {
         space: usize,
         runs: Vec<PageRun>,
@@ -103,7 +101,6 @@ fn steps() -> impl Strategy<Value = Step> {
         2 => write(3500),
         8 => edit(60, 14),
         2 => edit(4000, 4),
-        2 => Just(Step::RaiseFormat),
         3 => (space(), 1..40u64, 0..1u64 << 60, prop_oneof![Just(64), Just(PAGES)])
             .prop_map(|(space, commits, seed, span)| Step::Churn { space, commits, seed, span }),
         4 => (space(), vec(runs(50), 0..5)).prop_map(|(space, runs)| Step::Read { space, runs }),
@@ -163,7 +160,6 @@ impl Machine {
         let (frozen, tables) = self.frozen.take().unwrap_or_else(|| self.freeze());
         for (at, added) in rig.commit_all(host, &self.name, &frozen).await.into_iter().enumerate() {
             assert_eq!(added.changed, tables[at] != self.saved[at]);
-            assert!(rig.env.formats().has_v6() || !added.manifest.has_patches());
             self.manifests[at] = added.manifest;
         }
         self.saved = tables;
@@ -217,7 +213,6 @@ impl World {
                     }
                 }
             }
-            Step::RaiseFormat => _ = rig.env.formats().advance_to(FleetFormat::V6),
             Step::Read { space, runs } => machine.check(space, &runs).await,
             Step::SetWorkingSet { space, runs } => machine.spaces[space].set_working_set(runs),
             Step::Freeze => machine.frozen = Some(machine.freeze()),

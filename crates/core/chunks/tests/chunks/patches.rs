@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use roost_chunks::{Chunks, Draft, InUse, Manifest, PackId, ReadBack, Space, runs_of, verify};
 use roost_store::{Class, Condition};
-use roost_types::{FleetFormat, PAGE_BYTES, Position};
+use roost_types::{PAGE_BYTES, Position};
 
 use crate::rig::{Rig, SPACE_PAGES, buffer_for, cold_wake, log, one, page, read, run};
 
@@ -20,9 +20,8 @@ struct Memory {
 }
 
 impl Memory {
-    async fn new(count: u64, format: FleetFormat) -> Self {
+    async fn new(count: u64) -> Self {
         let rig = Rig::new();
-        rig.env.formats().advance_to(format);
         let host = rig.host();
         let space = Space::open(&host, Manifest::default(), SPACE_PAGES).with_patches();
         let pages = BTreeMap::from_iter((0..count).map(|number| (number, page(number + 1))));
@@ -65,7 +64,7 @@ impl Memory {
 fn small_changes_upload_little_and_a_drifting_working_set_wakes_in_few_reads() {
     const PAGES: u64 = 24_000;
     run(async {
-        let mut memory = Memory::new(PAGES, FleetFormat::V6).await;
+        let mut memory = Memory::new(PAGES).await;
         let (mut set, mut uploads) = (Vec::from_iter((0..PAGES).step_by(8)), Vec::new());
         for sleep in 0..60 {
             for _ in 0..5 {
@@ -92,7 +91,7 @@ fn small_changes_upload_little_and_a_drifting_working_set_wakes_in_few_reads() {
 fn patches_that_pile_up_are_folded_into_their_pages() {
     const PAGES: u64 = 8000;
     run(async {
-        let mut memory = Memory::new(PAGES, FleetFormat::V6).await;
+        let mut memory = Memory::new(PAGES).await;
         let unpatched_bytes = memory.space.manifest().live_bytes();
         for sleep in 0..32 {
             memory.edit((sleep % 16..PAGES).step_by(16), sleep as usize / 16 * 1000, 1000);
@@ -104,11 +103,10 @@ fn patches_that_pile_up_are_folded_into_their_pages() {
 }
 
 #[test]
-fn a_fleet_of_format_5_gets_no_patches_and_nor_do_a_few_small_changes() {
+fn a_few_small_changes_get_no_patches() {
     run(async {
-        let mut memory = Memory::new(100, FleetFormat::OLDEST).await;
-        for (format, pages, has_patches) in [(5, 100, false), (6, 2, false), (6, 100, true)] {
-            memory.rig.env.formats().advance_to(FleetFormat(format));
+        let mut memory = Memory::new(100).await;
+        for (pages, has_patches) in [(2, false), (100, true)] {
             memory.edit(0..pages, 0, 8);
             memory.sleep().await;
             assert_eq!(memory.space.manifest().has_patches(), has_patches);
@@ -121,7 +119,7 @@ fn a_fleet_of_format_5_gets_no_patches_and_nor_do_a_few_small_changes() {
 fn a_lost_base_or_patch_is_found_and_never_reads_as_an_older_page() {
     for lost in 0..3 {
         run(async {
-            let mut memory = Memory::new(100, FleetFormat::V6).await;
+            let mut memory = Memory::new(100).await;
             for at in [0, 100] {
                 memory.edit(0..100, at, 500);
                 memory.sleep().await;
@@ -142,7 +140,7 @@ fn a_lost_base_or_patch_is_found_and_never_reads_as_an_older_page() {
 #[test]
 fn a_cold_wake_brings_the_likely_pages_in_its_one_round() {
     run(async {
-        let mut memory = Memory::new(8000, FleetFormat::V6).await;
+        let mut memory = Memory::new(8000).await;
         memory.edit(0..100, 0, 8);
         memory.space.set_working_set(runs_of(0..2000));
         memory.space.set_likely((5000..5512).collect());
@@ -156,7 +154,7 @@ fn a_cold_wake_brings_the_likely_pages_in_its_one_round() {
 #[test]
 fn a_copy_has_the_patched_pages_even_if_its_donor_has_their_base_chunks() {
     run(async {
-        let mut memory = Memory::new(100, FleetFormat::V6).await;
+        let mut memory = Memory::new(100).await;
         let donor = memory.space.manifest();
         memory.edit(20..60, 0, 8);
         memory.sleep().await;

@@ -1,15 +1,11 @@
 //! Where a lease is kept. `testing/model/src/lease_keys.rs` checks these rules.
 //!
-//! A store limits the writes to each prefix, so from format 6 leases are *spread* over sixteen
-//! folders. Before that they are *flat*, all in one. A missing lease counts as ended, so:
-//!
-//! - A lease keeps its key for life, even if the format rises meanwhile.
-//! - A host takes a spread key only once it has read that the format has risen. An older host cannot
-//!   read the records that name it then.
-//! - A reader looks under every key that the lease could have. Its id narrows those down: only odd
-//!   ids are spread, but older builds drew odd ones for flat keys too.
+//! A store limits the writes to each prefix, so leases are *spread* over sixteen folders. Those that
+//! were taken before format 6 are *flat*, all in one. A missing lease counts as ended, so a reader looks
+//! under every key that the lease could have. Its id narrows those down: only odd ids are spread, but
+//! some flat ones are odd too.
 
-use roost_types::{Env, Formats, IncarnationId};
+use roost_types::{Env, IncarnationId};
 
 /// What the key of every lease starts with.
 pub const PREFIX: &str = "leases/";
@@ -32,22 +28,15 @@ impl Layout {
         }
     }
 
-    /// The id of a new incarnation, and where its lease is to be.
-    pub(super) fn draw(env: &Env) -> (IncarnationId, Self) {
-        match env.formats().has_v6() {
-            true => (IncarnationId(env.random() | 1), Self::Spread),
-            false => (IncarnationId(env.random() & !1), Self::Flat),
-        }
-    }
-
     /// Wherever the lease of `incarnation` could be, the likeliest first.
-    pub(crate) fn possible(incarnation: IncarnationId, formats: &Formats) -> &'static [Self] {
-        match (may_be_spread(incarnation), formats.has_v6()) {
-            (false, _) => &[Self::Flat],
-            (true, false) => &[Self::Flat, Self::Spread],
-            (true, true) => &[Self::Spread, Self::Flat],
-        }
+    pub(crate) fn possible(incarnation: IncarnationId) -> &'static [Self] {
+        if may_be_spread(incarnation) { &[Self::Spread, Self::Flat] } else { &[Self::Flat] }
     }
+}
+
+/// The id of a new incarnation, whose lease is to be spread.
+pub(super) fn draw_id(env: &Env) -> IncarnationId {
+    IncarnationId(env.random() | 1)
 }
 
 fn may_be_spread(incarnation: IncarnationId) -> bool {

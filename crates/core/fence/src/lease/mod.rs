@@ -147,7 +147,7 @@ impl LeaseRecord {
             is_last: false,
             ended_unix_ms: None,
             owes_no_events: false,
-            checks_sources: max_format >= FleetFormat::V6,
+            checks_sources: true,
             wakes: Vec::new(),
             vouches_for: Vec::new(),
         }
@@ -269,7 +269,7 @@ impl Fence {
         if_damaged: impl FnOnce() -> Option<LeaseRecord>,
         class: Class,
     ) -> Result<Option<LeaseVersion>, FenceError> {
-        for &layout in Layout::possible(incarnation, self.env.formats()) {
+        for &layout in Layout::possible(incarnation) {
             let key = layout.key(incarnation);
             let object = match self.bucket.get(&key, Part::Whole, class).await {
                 Err(StoreError::NotFound) => continue,
@@ -344,13 +344,13 @@ impl Fence {
         loop {
             // Each attempt is a new incarnation. Were one creation sent twice, the slower copy
             // could bring the lease back after it had ended and been removed.
-            let (id, layout) = Layout::draw(&self.env);
+            let id = key::draw_id(&self.env);
             let incarnation = Incarnation { id, host: host.clone(), address };
             let sent = self.env.now();
             let fence = self.clone();
             // A connection to the bucket is driven by the thread that opened it.
             let timeout = SLOW_CALL * (1 << failures.min(3));
-            let create = async move { fence.create_lease(incarnation, layout, timeout).await };
+            let create = async move { fence.create_lease(incarnation, timeout).await };
             match self.env.liveness().run(create).await {
                 Ok(first) => {
                     return Lease::hold(self.clone(), first, sent, ride_out, check_progress);
@@ -367,12 +367,11 @@ impl Fence {
     async fn create_lease(
         &self,
         incarnation: Incarnation,
-        layout: Layout,
         timeout: Duration,
     ) -> Result<LeaseVersion, StoreError> {
         let id = incarnation.id;
         let record = LeaseRecord::first(incarnation, self.env.formats().max());
-        let write = self.write_lease(record, layout, Condition::Absent, Class::Lease);
+        let write = self.write_lease(record, Layout::Spread, Condition::Absent, Class::Lease);
         let doubt = match self.env.timeout(timeout, write).await {
             Ok(Err(doubt @ StoreError::Unknown(_))) => doubt,
             Ok(outcome) => return outcome,

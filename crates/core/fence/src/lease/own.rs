@@ -320,12 +320,6 @@ impl Lease {
         state.holder.heartbeats(self.0.env.now())
     }
 
-    /// Whether they should ask the witnesses to wait for a renewal that is behind this host's uploads.
-    pub fn is_held_up(&self) -> bool {
-        self.0.is_bucket_away.load(SeqCst)
-            && crate::held_up::should_say(&self.0.env, &self.0.bucket)
-    }
-
     /// Waits for one interval, or until the lease has been written. A witness can count a version's
     /// term only from when it knows of it, so the sooner it is told, the sooner a failover can come.
     pub async fn heartbeats_are_due(&self) {

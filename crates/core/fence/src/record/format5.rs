@@ -1,25 +1,17 @@
 //! A record as formats 1 to 5 have it. Nothing here may change: old entries are never rewritten.
 //!
-//! Each type has `thaw`, which gives today's type, and `freeze`, for a fleet that is still at
-//! format 5. That leaves out ignorable fields, and refuses required ones. The parts that are shared
-//! with today's record, such as [`Settings`], are held still by the fixtures.
+//! Each type has `thaw`, which gives today's type. The parts that are shared with today's record,
+//! such as [`Settings`], are held still by the fixtures.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_chunks::Manifest;
-use roost_types::codec::NeedsNewerFormat;
 use roost_types::{Epoch, Incarnation, Name, Platform, Position, Profile, Settings, Shape};
 use serde::{Deserialize, Serialize};
 
 use super::{Birth, Holder, Origin, Receipt, RequestId, Share};
 use crate::record as today;
-
-type Frozen<T> = Result<T, NeedsNewerFormat>;
-
-fn refuse(required_field: Option<&str>) -> Frozen<()> {
-    required_field.map_or(Ok(()), |field| Err(NeedsNewerFormat(field.to_owned())))
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -43,19 +35,6 @@ impl Record {
             State::Redacted(birth) => today::State::Redacted(birth),
         };
         today::Record { position, nonce, is_fence, stamp, epoch, state, base: None }
-    }
-
-    pub(crate) fn freeze(record: today::Record) -> Frozen<Self> {
-        let today::Record { position, nonce, is_fence, stamp, epoch, state, base: _ } = record;
-        let state = match state {
-            today::State::Tombstone(it) => State::Tombstone(Tombstone::freeze(it)?),
-            today::State::Machine(it) => State::Machine(Machine::freeze(*it)?.into()),
-            today::State::Volume(it) => State::Volume(Volume::freeze(*it)?.into()),
-            today::State::Token(it) => State::Token(Token::freeze(*it)?.into()),
-            today::State::Image(it) => State::Image(Image::freeze(*it)?.into()),
-            today::State::Redacted(birth) => State::Redacted(birth),
-        };
-        Ok(Self { position, nonce, is_fence, stamp, epoch, state })
     }
 }
 
@@ -90,16 +69,6 @@ impl Machine {
         let (saved, kept) = (saved.thaw(), checkpoints.into_iter().map(Checkpoint::thaw).collect());
         today::Machine::new(birth, receipt, owner, settings, profile, saved, kept, shares, origin)
     }
-
-    fn freeze(machine: today::Machine) -> Frozen<Self> {
-        refuse(machine.required_field())?;
-        let today::Machine { birth, receipt, owner, settings, profile, shares, origin, .. } =
-            machine;
-        let saved = Snapshot::freeze(machine.saved)?;
-        let checkpoints = machine.checkpoints.into_iter().map(Checkpoint::freeze);
-        let checkpoints = checkpoints.collect::<Frozen<_>>()?;
-        Ok(Self { birth, receipt, owner, settings, profile, saved, checkpoints, shares, origin })
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -116,16 +85,6 @@ impl Snapshot {
     fn thaw(self) -> today::Snapshot {
         let Self { memory, devices, disk, resume, platform, staged } = self;
         today::Snapshot::new(memory, devices, disk, resume.map(Resume::thaw), platform, staged)
-    }
-
-    fn freeze(snapshot: today::Snapshot) -> Frozen<Self> {
-        refuse(snapshot.required_field())?;
-        let today::Snapshot { memory, devices, disk, resume, platform, staged, .. } = snapshot;
-        let has_patches =
-            [&memory, &devices, &disk, &staged].into_iter().any(Manifest::has_patches);
-        refuse(has_patches.then_some("memory that is stored as patches"))?;
-        let resume = resume.map(Resume::freeze).transpose()?;
-        Ok(Self { memory, devices, disk, resume, platform, staged })
     }
 }
 
@@ -154,18 +113,6 @@ impl Resume {
         };
         today::Resume { is_unsynced, ..today::Resume::new(devices, self.volume_writes, self.shape) }
     }
-
-    fn freeze(mut resume: today::Resume) -> Frozen<Self> {
-        let is_unsynced = std::mem::take(&mut resume.is_unsynced);
-        refuse(resume.required_field())?;
-        let devices = match (resume.devices, is_unsynced) {
-            (today::DeviceState::Inline(state), false) => DeviceState::Inline(state),
-            (today::DeviceState::Paged { bytes }, false) => DeviceState::Paged { bytes },
-            (today::DeviceState::Inline(state), true) => DeviceState::UnsyncedInline(state),
-            (today::DeviceState::Paged { bytes }, true) => DeviceState::UnsyncedPaged { bytes },
-        };
-        Ok(Self { devices, volume_writes: resume.volume_writes, shape: resume.shape })
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -179,12 +126,6 @@ struct Checkpoint {
 impl Checkpoint {
     fn thaw(self) -> today::Checkpoint {
         today::Checkpoint::new(self.id, self.created_unix_ms, self.epoch, self.snapshot.thaw())
-    }
-
-    fn freeze(checkpoint: today::Checkpoint) -> Frozen<Self> {
-        refuse(checkpoint.required_field())?;
-        let today::Checkpoint { id, created_unix_ms, epoch, snapshot, .. } = checkpoint;
-        Ok(Self { id, created_unix_ms, epoch, snapshot: Snapshot::freeze(snapshot)? })
     }
 }
 
@@ -203,12 +144,6 @@ impl Volume {
         let Self { birth, request, size_mib, holder, data, writes } = self;
         today::Volume::new(birth, request, size_mib, holder, data, writes)
     }
-
-    fn freeze(volume: today::Volume) -> Frozen<Self> {
-        refuse(volume.required_field())?;
-        let today::Volume { birth, request, size_mib, holder, data, writes, .. } = volume;
-        Ok(Self { birth, request, size_mib, holder, data, writes })
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -223,12 +158,6 @@ impl Image {
     fn thaw(self) -> today::Image {
         today::Image::new(self.birth, self.shape, self.snapshot.thaw(), self.is_ready)
     }
-
-    fn freeze(image: today::Image) -> Frozen<Self> {
-        refuse(image.required_field())?;
-        let today::Image { birth, shape, snapshot, is_ready, .. } = image;
-        Ok(Self { birth, shape, snapshot: Snapshot::freeze(snapshot)?, is_ready })
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -242,12 +171,6 @@ impl Token {
     fn thaw(self) -> today::Token {
         today::Token::new(self.birth, self.machines, self.expires_unix_ms)
     }
-
-    fn freeze(token: today::Token) -> Frozen<Self> {
-        refuse(token.required_field())?;
-        let today::Token { birth, machines, expires_unix_ms, .. } = token;
-        Ok(Self { birth, machines, expires_unix_ms })
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -260,35 +183,5 @@ struct Tombstone {
 impl Tombstone {
     fn thaw(self) -> today::Tombstone {
         today::Tombstone::new(self.birth, self.shares, self.origin)
-    }
-
-    fn freeze(tombstone: today::Tombstone) -> Frozen<Self> {
-        refuse(tombstone.required_field())?;
-        let today::Tombstone { birth, shares, origin, .. } = tombstone;
-        Ok(Self { birth, shares, origin })
-    }
-}
-
-/// For `#[serde(with)]`: a snapshot within a call between hosts, in the format of that call.
-pub mod snapshot_in_call {
-    use roost_types::codec::tagged;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use super::{Snapshot, today};
-
-    /// Writes it.
-    pub fn serialize<S: Serializer>(it: &today::Snapshot, to: S) -> Result<S::Ok, S::Error> {
-        match tagged::are_present() {
-            true => it.serialize(to),
-            false => Snapshot::freeze(it.clone()).map_err(tagged::refuse)?.serialize(to),
-        }
-    }
-
-    /// Reads it.
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<today::Snapshot, D::Error> {
-        match tagged::are_present() {
-            true => today::Snapshot::deserialize(from),
-            false => Snapshot::deserialize(from).map(Snapshot::thaw),
-        }
     }
 }

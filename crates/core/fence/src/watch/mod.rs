@@ -62,13 +62,6 @@ impl Watches {
         self.with_watch(heartbeat.holder, |watch, _| watch.on_heartbeat(heartbeat, now))?
     }
 
-    /// The same for a heartbeat whose sender [is held up](Lease::is_held_up).
-    pub fn on_held_up(&self, heartbeat: Heartbeat) -> Option<Grant> {
-        let (grant, now) = (self.on_heartbeat(heartbeat)?, self.0.liveness.now());
-        self.with_watch(heartbeat.holder, |watch, _| watch.held_up.on_heard(now));
-        Some(grant)
-    }
-
     /// Observes the lease of `peer`, which some host has missed, and says what is known so far. It
     /// declines, with None, if `most` other leases are being observed.
     pub fn observe(

@@ -7,7 +7,6 @@ use std::time::Duration;
 use roost_types::{Incarnation, IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
-use crate::held_up::HeldUp;
 use crate::lease::{Grant, Heartbeat, LeaseState, LeaseVersion, ListedVersion, TERM};
 use crate::tuning::{
     GRANT_OVERDUE, HEARTBEAT_INTERVAL, HEARTBEAT_MISSED, KNOCK_TIMEOUT, MAX_RECORDED_RIDE_OUT,
@@ -87,7 +86,6 @@ pub(super) struct Watch {
     /// When a knock last found its process gone.
     gone_at: Instant,
     next_knock: Instant,
-    pub held_up: HeldUp,
 }
 
 impl Watch {
@@ -105,7 +103,6 @@ impl Watch {
             alive_at,
             gone_at: Instant::default(),
             next_knock: Instant::default(),
-            held_up: HeldUp::default(),
         }
     }
 
@@ -266,7 +263,7 @@ impl Watch {
     fn runs_out_at(&self) -> Option<Instant> {
         let (seen, since) = self.seen.as_ref()?;
         // That is for anyone (`ObserverAwaitsRideOut`). A witness need not wait so long.
-        let ride_out_ends = self.held_up.put_off(*since + seen.record.ride_out(), *since);
+        let ride_out_ends = *since + seen.record.ride_out();
         let relayed_ends = self.relayed_from().map(|at| at + STARVED_WAIT);
         let ride_out_ends = ride_out_ends.max(relayed_ends.unwrap_or_default());
         let term_ends = self.starved_from().map(|at| at + STARVED_WAIT);

@@ -3,7 +3,6 @@
 
 use roost_chunks::PackId;
 use roost_fence::tuning::IMPORT_EXPIRY;
-use roost_types::{FleetFormat, Life};
 
 use super::*;
 
@@ -56,7 +55,6 @@ async fn every_birth_of_a_burst_is_noted_however_long_the_bucket_turns_the_notes
 #[tokio::test(start_paused = true)]
 async fn a_reserved_mark_is_shared_by_rivals_and_outlasts_the_tombstones_that_follow_it() {
     let [one, other] = hosts();
-    [&one, &other].iter().for_each(|host| _ = host.env.formats().advance_to(FleetFormat::V6));
     let reserve = async |host: &Host| {
         host.fence.log(vole()).life_for_token(Position::default(), CLASS).await.unwrap()
     };
@@ -77,12 +75,9 @@ async fn a_reserved_mark_is_shared_by_rivals_and_outlasts_the_tombstones_that_fo
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_token_reserves_no_mark_in_format_5_nor_in_place_of_a_lost_birth() {
+async fn a_token_reserves_no_mark_in_place_of_a_lost_birth() {
     let [host] = hosts();
     let (log, position) = (host.fence.log(vole()), Position::default());
-    assert_eq!(log.life_for_token(position, CLASS).await, Ok(Life(Epoch(1))));
-
-    host.env.formats().advance_to(FleetFormat::V6);
     let lost = Intent { log: vole(), position };
     host.fence.write_intent(&lost, CLASS).await.unwrap();
     host.fence.write_birth_note(&lost, CLASS).await.unwrap();

@@ -266,30 +266,19 @@ async fn lease_keys(store: &MemoryBackend) -> Vec<String> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lease_keeps_its_key_when_the_format_rises_and_every_host_finds_both_kinds() {
-    let store = MemoryBackend::default();
-    join(&process(&store, 0, OLD).1, "k").await.unwrap();
-    let [(env, raiser), (_, laggard)] = [1, 2].map(|seed| process(&store, seed, NEW));
-    let member = join(&raiser, "k").await.unwrap();
-    join(&laggard, "k").await.unwrap();
-    let before = take_lease(&raiser, &member).await.unwrap();
-    assert_eq!(member.raise_format(&[], |_| false).await, Ok(Raise::Reached(NEW)));
-    let after = take_lease(&raiser, &member).await.unwrap();
-    env.sleep(Duration::from_secs(10)).await;
+async fn a_lease_is_found_under_the_flat_key_of_an_earlier_format_too() {
+    let (store, spread, lease) = fleet_of_format_2().await;
+    let id = roost_fence::lease::holder_at(&spread).unwrap();
+    assert_eq!(spread, Layout::Spread.key(id));
+    store.delete(&[spread]).await.unwrap();
+    store.put(&Layout::Flat.key(id), vec![lease], Condition::None).await.unwrap();
 
-    let keys = lease_keys(&store).await;
-    assert_eq!(keys.len(), 2);
-    for (lease, layout) in [(before, Layout::Flat), (after, Layout::Spread)] {
-        let id = lease.incarnation().id;
-        assert!(keys.contains(&layout.key(id)), "{keys:?}");
-        for fence in [&raiser, &laggard] {
-            assert!(fence.leases(Class::Waiting).await.unwrap().contains(&id));
-            assert!(fence.lease_end(id, Class::Waiting).await.unwrap().is_none());
-        }
-        laggard.end_lease_of_dead(id).await.unwrap();
-        let end = laggard.lease_end(id, Class::Waiting).await.unwrap().expect("it has ended");
-        laggard.remove_lease(end).await.unwrap();
-    }
+    let (_, fence) = process(&store, 2, NEW);
+    assert_eq!(fence.leases(Class::Waiting).await.unwrap(), [id]);
+    assert!(fence.lease_end(id, Class::Waiting).await.unwrap().is_none());
+    fence.end_lease_of_dead(id).await.unwrap();
+    let end = fence.lease_end(id, Class::Waiting).await.unwrap().expect("it has ended");
+    fence.remove_lease(end).await.unwrap();
     assert_eq!(lease_keys(&store).await, [""; 0]);
 }
 

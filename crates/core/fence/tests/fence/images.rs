@@ -69,7 +69,6 @@ impl Host {
     /// Makes an image that begins as `first`, and then writes each of `pages` in a pack of its own.
     async fn make_from(&self, name: &str, first: &Image, pages: &[u64]) -> Result<Image, NotBegun> {
         let log = image_log(name);
-        self.env.formats().advance_to(roost_types::FleetFormat::V6);
         let mut writer = self.fence.begin_image_as(&log.name, first).await.expect("a bucket")?;
         let mut image = writer.last().image().expect("it is being built").clone();
         let cache = Cache::in_memory(MemoryMedium::default(), 1 << 24);

@@ -1,7 +1,7 @@
 //! Searches find what a look at every row would, and labels reach every host.
 
 use roost_gossip::{Among, Query};
-use roost_types::{FleetFormat, Kind, PackedLabels, Pairs, Row, Sketch, Value};
+use roost_types::{Kind, PackedLabels, Pairs, Row, Sketch, Value};
 
 use crate::world::{Host, World, gone, key, machine, secs};
 
@@ -24,7 +24,6 @@ fn labelled(number: usize, generation: u32, owner: &Host) -> Row {
 async fn a_search_by_label_finds_the_same_as_a_look_at_every_row_hints_included() {
     const ROWS: usize = 20_000;
     let world = World::settled(1, 2).await;
-    world.env.formats().advance_to(FleetFormat::V6);
     let (owner, other) = (world.host(0), world.host(1));
     (0..ROWS).for_each(|number| owner.gossip.publish(labelled(number, 1, &owner)));
     world.until(secs(20), "agreement", || world.agree_on(ROWS)).await;
@@ -78,20 +77,4 @@ async fn a_search_by_owner_or_state_misses_none_and_reads_few_others() {
         assert!(expected.iter().all(|&number| found.contains(&key(number))));
         assert!(found.len() < expected.len() + 3);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn labels_are_left_out_of_rows_in_format_5_and_their_owner_can_add_them_later() {
-    let world = World::settled(3, 3).await;
-    let (owner, other) = (world.host(0), world.host(1));
-    let known = || other.gossip.get(&key(1))?.machine()?.known_labels();
-    owner.gossip.publish(labelled(1, 1, &owner));
-    world.until(secs(5), "agreement", || world.agree_on(1)).await;
-    assert_eq!(known(), None);
-    let query = Query { labels: labels(2), ..Query::default() };
-    assert_eq!(other.gossip.search(query, None).count(), 1, "its sketch says that it may match");
-
-    world.env.formats().advance_to(FleetFormat::V6);
-    owner.gossip.publish(labelled(1, 1, &owner));
-    world.until(secs(5), "the labels", || known() == Some(labels(2)) && world.agree_on(1)).await;
 }

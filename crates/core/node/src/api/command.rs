@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{
-    Code, Epoch, FleetFormat, IncarnationId, Instant, LogName, MachineRow, ProjectId, Result, Row,
+    Code, Epoch, IncarnationId, Instant, LogName, MachineRow, ProjectId, Result, Row,
 };
 
 use super::create::NewFork;
@@ -236,23 +236,10 @@ impl RoutedCall for RoutedCommand<'_> {
         let local = self.node.local();
         let last_epoch =
             self.last_epoch_at(route.incarnation)?.or_else(|| Some(self.row()?.epoch.next()));
-        // An older format cannot say `force`. The plain command drops no more than that would.
-        let can_force = local.env.formats().has_v6();
-        let force = if can_force { self.force } else { Force::Never };
-        let attempt = local.peers.call(route, self.call(last_epoch, force), self.deadline);
+        let attempt = local.peers.call(route, self.call(last_epoch, self.force), self.deadline);
         // It may be dropped before it returns, and arrive all the same.
         self.attempt = self.attempt.next();
-        let mut outcome = self.watch(route.incarnation, attempt).await;
-        if let Err(RouteError::Failed(error) | RouteError::Later(error)) = &mut outcome
-            && error.code == Code::Unavailable
-            && force != self.force
-        {
-            error.message += &format!(
-                ". Until the fleet has format {}, only the machine's own host can force this call",
-                FleetFormat::V6
-            );
-        }
-        outcome
+        self.watch(route.incarnation, attempt).await
     }
 
     /// A second attempt under a new epoch would be told that it changed nothing, which may be

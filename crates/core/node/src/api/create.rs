@@ -119,8 +119,6 @@ impl Node {
         extras: &Extras,
     ) -> Result<MachineInfo> {
         settings.validate()?;
-        self.check_waiting(extras.sleep_while_waiting)?;
-        self.check_schedule(extras.wake_every_s)?;
         if let Some(volume) = &mut settings.volume {
             *volume = self.stored_name(volume)?;
             self.project.as_ref().map_or_else(|| volume.validate_unqualified(), |_| Ok(()))?;
@@ -129,7 +127,6 @@ impl Node {
         let profile = extras.apply(&inherited, &mut settings, self.unix_time_ms())?;
         let (forked, image) =
             self.start_from_image(&settings, naming.build, self.deadline()).await?.unzip();
-        let image = image.filter(|_| self.env().formats().has_v6());
         let create = Create { image, ..naming.create(settings, profile, forked) };
         Ok(self.place_under_a_name(naming, create, self.deadline()).await?.0)
     }
@@ -166,7 +163,6 @@ impl Node {
     ) -> Result<(MachineInfo, Epoch)> {
         if let Some(volume) = &extras.volume {
             volume.validate_unqualified()?;
-            self.env().formats().require_v6("a fork with a copy of its parent's volume")?;
         }
         let what = ("fork", parent.name, &checkpoint, extras);
         let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
@@ -322,7 +318,7 @@ impl Node {
             let report = self.share(parent, checkpoint.clone(), fork, share_by).await?;
             // E2B's answers have no place to tell of that.
             if extras.purpose != Purpose::General {
-                self.refuse_if_gone_back(parent.name, self.date_if_unaccepted(report.went_back))?;
+                self.refuse_if_gone_back(parent.name, report.went_back.map(|it| it.at_unix_ms))?;
             }
             let row = report.row.machine().ok_or_else(strange_answer)?;
             let (forked, inherited, copy) = match report.detail {

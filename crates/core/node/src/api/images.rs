@@ -10,7 +10,6 @@ use roost_chunks::Manifest;
 use roost_fence::image::{NameState, is_hidden};
 use roost_fence::record::{Image, Record, Snapshot, State, Tombstone};
 use roost_fence::usage::SharedPacks;
-use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Drivers, IncarnationId, Instant, LogName, Name, Result, Settings, Shape};
 
@@ -288,23 +287,6 @@ impl Node {
         Ok(Some((Forked { snapshot, origin, parent_epoch: Default::default() }, entry)))
     }
 
-    /// Whether `record` is still that of the image. If an image's log is lost, the next image of its
-    /// name has the same positions and keys. If it is deleted, the replica may not know, or forget.
-    async fn is_still_stored(
-        &self,
-        log: &LogName,
-        record: &Record,
-        deadline: Instant,
-    ) -> Result<bool> {
-        let Some(birth) = record.birth() else { return Ok(false) };
-        let (fence, class) = (self.local().fence.clone(), Class::Waiting);
-        let (lives, log) = (fence.image_lives(log, birth.position, class), fence.log(log.clone()));
-        let read = futures::future::try_join(log.read_if_sound(record.position, class), lives);
-        let late = |_| Code::Unavailable.because("the bucket did not answer in time");
-        let (stored, lives) = self.env().timeout_at(deadline, read).await.map_err(late)??;
-        Ok(lives && stored.is_some_and(|stored| stored.nonce == record.nonce))
-    }
-
     /// The image that has `name`. If that is passing to another image, this waits for the new one.
     async fn ready_image(&self, name: &Name, deadline: Instant) -> Result<(Image, ImageEntry)> {
         loop {
@@ -323,10 +305,8 @@ impl Node {
         let stamp = self.host.gossip.get(&log).map(|row| row.stamp);
         let remembered = known.lock().get(name).filter(|it| Some(it.stamp) >= stamp).cloned();
         let record = match remembered {
-            Some(record) if self.env().formats().has_v6() => Some(record),
-            // An owner of format 5 cannot be asked to check it.
-            Some(record) if self.is_still_stored(&log, &record, deadline).await? => Some(record),
-            _ => match self.local().replica.look_up(&log, deadline).await {
+            Some(record) => Some(record),
+            None => match self.local().replica.look_up(&log, deadline).await {
                 Err(error) if error.code == Code::NotFound => None,
                 record => Some(Arc::new(record?)),
             },

@@ -58,16 +58,8 @@ impl Node {
     }
 
     /// Changes a machine's settings, durably. This wakes nothing, and keeps the epoch.
-    pub async fn update(&self, target: Target<'_>, mut update: Update) -> Result<MachineInfo> {
+    pub async fn update(&self, target: Target<'_>, update: Update) -> Result<MachineInfo> {
         update.validate()?;
-        // Below format 6 no machine has rules to remove.
-        update.egress.take_if(|rules| rules.is_empty() && !self.env().formats().has_v6());
-        update.egress_headers.take_if(|it| it.is_empty() && !self.env().formats().has_v6());
-        self.check_waiting(update.sleep_while_waiting)?;
-        update.sleep_while_waiting.take_if(|_| !self.env().formats().has_v6());
-        self.check_schedule(update.wake_every_s)?;
-        // Before format 6 there is no schedule to remove, and no way to say so.
-        update.wake_every_s.take_if(|_| !self.env().formats().has_v6());
         let labels = update.labels.clone();
         self.check_labels(labels.as_ref())?;
         let (memory_mib, command) = (update.memory_mib, Command::Update(Box::new(update)));
@@ -76,22 +68,6 @@ impl Node {
             None => self.command_and_describe(target, command).await?,
         };
         Ok(MachineInfo { labels: machine.labels.or(labels.as_ref().map(Into::into)), ..machine })
-    }
-
-    /// Refuses to turn `sleep_while_waiting` on while the fleet's format has no place for it.
-    pub(super) fn check_waiting(&self, is_on: Option<bool>) -> Result<()> {
-        if is_on == Some(true) {
-            self.env().formats().require_v6("`sleep_while_waiting`")?;
-        }
-        Ok(())
-    }
-
-    /// Refuses a schedule while the fleet's format has no place for one.
-    pub(super) fn check_schedule(&self, period_s: Option<u32>) -> Result<()> {
-        if period_s > Some(0) {
-            self.env().formats().require_v6("wake_every_s")?;
-        }
-        Ok(())
     }
 
     /// Carries out a `command` that sets a machine's memory, if its project has room for that.
@@ -111,8 +87,7 @@ impl Node {
     /// Refuses labels that Roost's own API may not set.
     pub fn check_labels(&self, labels: Option<&Pairs>) -> Result<()> {
         let Some(labels) = labels else { return Ok(()) };
-        Profile::validate_labels(labels)?;
-        Ok(self.env().formats().require_v6("`labels`")?)
+        Profile::validate_labels(labels)
     }
 
     /// Deletes a machine. Its volume is detached and kept.

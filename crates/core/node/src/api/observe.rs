@@ -23,7 +23,6 @@ impl Node {
 
     /// The same as lines, each with its date in milliseconds.
     pub async fn console_lines(&self, target: Target<'_>) -> Result<Vec<(u64, String)>> {
-        self.env().formats().require_v6("a sandbox's log")?;
         match self.observe(target, |name, life| Call::ConsoleLines { name, life }).await? {
             (Answer::ConsoleLines(lines), _) => Ok(lines),
             _ => Err(strange_answer()),
@@ -32,7 +31,6 @@ impl Node {
 
     /// What a machine uses.
     pub async fn usage(&self, target: Target<'_>) -> Result<(Usage, Epoch)> {
-        self.env().formats().require_v6("reading a machine's metrics")?;
         match self.observe(target, |name, life| Call::Usage { name, life }).await? {
             (Answer::Usage(usage), epoch) => Ok((usage, epoch)),
             _ => Err(strange_answer()),
@@ -41,7 +39,6 @@ impl Node {
 
     /// The outbound traffic that a machine has been refused on its present owner.
     pub async fn refusals(&self, target: Target<'_>) -> Result<(Refusals, Epoch)> {
-        self.env().formats().require_v6("reading a machine's refusals")?;
         match self.observe(target, |name, life| Call::Refusals { name, life }).await? {
             (Answer::Refusals(refusals), epoch) => Ok((refusals, epoch)),
             _ => Err(strange_answer()),

@@ -25,15 +25,9 @@ pub(super) struct Unfinished {
 }
 
 impl Node {
-    /// When a machine went back, unless a client has accepted that. Format 5 can neither store that
-    /// nor clear it, so there it counts for nothing.
-    pub(super) fn date_if_unaccepted(&self, went_back: Option<WentBack>) -> Option<u64> {
-        Some(went_back.filter(|_| self.env().formats().has_v6())?.at_unix_ms)
-    }
-
-    /// The same, if the clients of Roost's own API may not know.
+    /// When a machine went back, if the clients of Roost's own API may not know.
     pub(super) fn date_if_news(&self, went_back: Option<WentBack>) -> Option<u64> {
-        self.date_if_unaccepted(went_back.filter(|it| it.is_news(self.unix_time_ms())))
+        went_back.filter(|it| it.is_news(self.unix_time_ms())).map(|it| it.at_unix_ms)
     }
 
     pub(super) fn note_save(&self, report: &Report) {
@@ -49,7 +43,7 @@ impl Node {
 
     /// The same, however long ago its clients were told, unless one of them has accepted that.
     pub fn saved_with_unaccepted_loss(&self) -> Option<u64> {
-        self.date_if_unaccepted(self.call.as_ref()?.lock().went_back)
+        Some(self.call.as_ref()?.lock().went_back?.at_unix_ms)
     }
 
     /// Fails a save of `name`, for a client that can be told in no other way that it went back.

@@ -113,7 +113,6 @@ impl Node {
         self.until_lists_are_open().await?;
         let query = Query { project: self.project.clone().or(query.project), ..query };
         if order != Order::ByName {
-            self.env().formats().require_v6("a list in order of time")?;
             return self.off_thread(move |node| node.by_date(query, order, after, limit)).await?;
         }
         let scan = move |node: Self| {

@@ -185,7 +185,7 @@ impl Node {
                 profile,
                 keeps_running,
                 went_back_unix_ms: self.date_if_news(went_back),
-                unaccepted_loss_unix_ms: self.date_if_unaccepted(went_back),
+                unaccepted_loss_unix_ms: went_back.map(|it| it.at_unix_ms),
                 ..info
             };
             let unresumed = record.machine().and_then(crate::machine::set_aside::latest);
@@ -275,7 +275,7 @@ impl Node {
             transition,
             memory_kept: None,
             went_back_unix_ms: self.date_if_news(report.went_back),
-            unaccepted_loss_unix_ms: self.date_if_unaccepted(report.went_back),
+            unaccepted_loss_unix_ms: report.went_back.map(|it| it.at_unix_ms),
         };
         let memory_kept =
             report.has_memory.map(|has| has && self.can_resume(&machine, row.platform));

@@ -51,11 +51,11 @@ pub(crate) enum Command {
     SetService(Option<String>),
     /// Suspend the machine and, only if that works, remove its timeout.
     Pause,
-    /// A client carries on from where the machine went back to at this time. New in format 6.
+    /// A client carries on from where the machine went back to at this time.
     AcceptGoingBack {
         at_unix_ms: u64,
     },
-    /// Like `Share`, and keep the volume's present packs too. New in format 6.
+    /// Like `Share`, and keep the volume's present packs too.
     ShareWithVolume {
         checkpoint: Option<String>,
     },
@@ -145,7 +145,6 @@ pub(crate) struct Offer {
 /// What a fork starts from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Forked {
-    #[serde(with = "roost_fence::record::format5::snapshot_in_call")]
     pub snapshot: Snapshot,
     pub origin: Origin,
     pub parent_epoch: Epoch,

@@ -40,7 +40,7 @@ pub(crate) enum Call {
     Vacancy,
     /// Asks the home of a shared pack for some of its bytes.
     ReadPack(PackRead),
-    /// Has a host that is about to be offered a machine bring its saved memory into its cache.
+    /// Retired: no host sends this. It keeps the numbers of the later calls.
     FetchAhead { name: Name },
     /// In place of `Command`, for one that may drop files which the guest has not synced, or that
     /// comes from a project.
@@ -54,20 +54,20 @@ pub(crate) enum Call {
         project: Option<ProjectId>,
     },
     /// Asks the home of a share whether it is open, by a read that begins after this has come. The answer
-    /// is `Done` if so. New in format 6.
+    /// is `Done` if so.
     CheckShare { origin: Origin, image: Option<ImageEntry> },
     /// Asks the owner what a machine uses.
     Usage { name: Name, life: Life },
     /// Asks the owner for the last lines that a machine has printed, with their dates.
     ConsoleLines { name: Name, life: Life },
-    /// In place of `FetchAhead`: has it borrow the machine's working set from its owner's cache, or all
-    /// its memory.
+    /// Has a host that is about to be offered a machine borrow the machine's working set from its
+    /// owner's cache, or all its memory.
     Borrow { name: Name, wants_all: bool },
     /// Asks for those of these chunks that a host has in its cache. The answer is a `Pack`.
     Lend(Vec<Hash>),
     /// Asks the owner which outbound traffic a machine has been refused.
     Refusals { name: Name, life: Life },
-    /// Asks whether the fleet has room to lose each zone. Only `roost doctor` does. New in format 6.
+    /// Asks whether the fleet has room to lose each zone. Only `roost doctor` does.
     Zones,
     /// Tells a host that the secret with this hash may have changed, or that any may.
     SecretChanged(Option<u8>),
@@ -79,14 +79,13 @@ pub(crate) enum Call {
     WebhookBacklog(Option<Name>, Name),
     /// Has a host check the tokens that it knows of this project against the bucket.
     ReadTokens(Name),
-    /// Asks an incarnation how many slots it has to give. Not every build of format 6 can read this.
+    /// Asks an incarnation how many slots it has to give.
     FreeSlots,
-    /// Tells a host that a client has cancelled the call with this hash. A host that cannot read this refuses it,
-    /// and could not act on it either, so it needs no new format.
+    /// Tells a host that a client has cancelled the call with this hash.
     Cancelled([u8; 16]),
-    /// Asks which hosts have lately lost their leases. An earlier build of format 6 refuses this.
+    /// Asks which hosts have lately lost their leases.
     Absences,
-    /// Tells a witness of this incarnation of one of its wakes. An earlier build refuses this.
+    /// Tells a witness of this incarnation of one of its wakes.
     Woken(IncarnationId, Wake),
 }
 
@@ -243,12 +242,12 @@ pub(crate) struct Response(pub Result<Answer, RouteError>);
 
 impl Request {
     pub const VERSIONS: Versions =
-        Versions { name: "a call between hosts", untagged: 8, tagged: 9 };
+        Versions { name: "a call between hosts", untagged: None, tagged: 9 };
 }
 
 impl Response {
     pub const VERSIONS: Versions =
-        Versions { name: "an answer between hosts", untagged: 7, tagged: 8 };
+        Versions { name: "an answer between hosts", untagged: None, tagged: 8 };
 }
 
 #[cfg(test)]
@@ -315,12 +314,11 @@ mod tests {
             junk in vec(prop_oneof![0..16u8, any::<u8>()], 0..100),
             damage in vec((any::<prop::sample::Index>(), prop_oneof![0..16u8, any::<u8>()]), 1..4),
         ) {
-            let mut samples = [samples(FleetFormat(5)), samples(FleetFormat::V6)].concat();
+            let mut samples = samples(FleetFormat::NEWEST).to_vec();
             for bytes in &mut samples {
                 damage.iter().for_each(|(at, byte)| *at.get_mut(bytes) = *byte);
             }
-            let Versions { untagged, tagged, .. } = Request::VERSIONS;
-            samples.extend([untagged, tagged].map(|version| [&[version], &junk[..]].concat()));
+            samples.push([&[Request::VERSIONS.tagged], &junk[..]].concat());
             for bytes in &samples {
                 prop_assert!(is_refused_or_read_whole::<Request>(Request::VERSIONS, bytes));
                 prop_assert!(is_refused_or_read_whole::<Response>(Response::VERSIONS, bytes));

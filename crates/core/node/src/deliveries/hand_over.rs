@@ -108,7 +108,7 @@ impl Deliveries {
         while !self.has_handed_over.load(SeqCst) {
             let (me, alive) = fleet();
             must_look |= self.env.random() % (alive.len().max(1) as u64) < HOSTS_THAT_LOOK;
-            if must_look && self.env.formats().has_v6() {
+            if must_look {
                 let is_anothers = |heir| heir != me && alive.contains(&heir);
                 must_look = !self.take_all_left(me, is_anothers).await.unwrap_or(false);
             }

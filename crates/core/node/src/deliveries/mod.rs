@@ -126,7 +126,7 @@ impl Deliveries {
             });
             projects.extend(subscribers.keys().cloned());
             let is_due = |it: &_| subscribers.get(it).is_none_or(|it| it.read_again_at <= now);
-            projects.retain(|it| is_due(it) && self.env.formats().has_v6());
+            projects.retain(is_due);
         }
         stream::iter(projects)
             .for_each_concurrent(PROJECT_READS_AT_ONCE, |it| self.read_webhooks(it))
@@ -197,7 +197,7 @@ impl Deliveries {
             self.env.sleep(SHORT_PAUSE).await;
         }
         let is_current = |it: &_| self.subscribers.lock().get(it).is_some_and(|it| it.is_current);
-        let knows_all = self.log.projects().iter().all(is_current) || !self.env.formats().has_v6();
+        let knows_all = self.log.projects().iter().all(is_current);
         let has_left = self.hand_over().await;
         self.write_last_tallies(me, has_left).await && has_left && knows_all
     }

@@ -93,10 +93,7 @@ impl Heartbeats {
         let from = self.me().address;
         loop {
             for (to, heartbeat) in self.lease.heartbeats() {
-                match self.lease.is_held_up() {
-                    true => self.send(to, Message::HeldUp { from, heartbeat }),
-                    false => self.send(to, Message::Heartbeat { from, heartbeat }),
-                }
+                self.send(to, Message::Heartbeat { from, heartbeat });
             }
             self.lease.heartbeats_are_due().await;
         }
@@ -133,9 +130,7 @@ impl Heartbeats {
             Message::Heartbeat { from, heartbeat } => {
                 self.send(from, Message::Grant(self.watches.on_heartbeat(heartbeat)?));
             }
-            Message::HeldUp { from, heartbeat } => {
-                self.send(from, Message::Grant(self.watches.on_held_up(heartbeat)?));
-            }
+            Message::HeldUp { .. } => {}
             Message::Grant(grant) => self.lease.on_grant(grant),
             Message::Missed { from, peer } => {
                 let verdict = self.observe(peer, Duty::Appointed)?;

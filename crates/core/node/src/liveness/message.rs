@@ -19,7 +19,7 @@ pub(super) enum Message {
     Missed { from: SocketAddr, peer: IncarnationId },
     /// What an observer knows so far. Like gossip, this is only a hint.
     Report { peer: IncarnationId, verdict: Verdict },
-    /// A heartbeat, in a fleet of format 5, whose sender [is held up](roost_fence::lease::Lease::is_held_up).
+    /// Retired: no host sends this. It keeps the numbers of later variants.
     HeldUp { from: SocketAddr, heartbeat: Heartbeat },
 }
 

@@ -3,17 +3,13 @@
 //! A guest that resumes without its pages waits for the bucket at every turn, and its requests pile
 //! up. This only fills a cache, so it needs no right to the machine, and may fail.
 
-use roost_fence::record::Machine;
 use roost_store::Class;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Instant, LogName, Name};
 
 use super::table::Machines;
 use crate::calls::{Answer, Call};
-use crate::tuning::background::{
-    BUSY_IF_USED_WITHIN, FETCH_AHEAD_AGAIN_AFTER, FETCH_AHEAD_FOR, MIN_BORROWED_BYTES,
-    MIN_FETCH_AHEAD_BYTES,
-};
+use crate::tuning::background::{FETCH_AHEAD_AGAIN_AFTER, FETCH_AHEAD_FOR, MIN_BORROWED_BYTES};
 
 impl Machines {
     /// The call that has a taker fetch this host's machine, if that is of use, and until when the move
@@ -25,12 +21,6 @@ impl Machines {
             return None;
         }
         let memory = record.machine()?.saved.latest_memory();
-        if !self.env.formats().has_v6() {
-            let is_of_use = gate?.was_used_since(now - BUSY_IF_USED_WITHIN)
-                && memory.written_bytes() >= MIN_FETCH_AHEAD_BYTES;
-            return is_of_use
-                .then(|| (Call::FetchAhead { name }, self.fetching_since() + FETCH_AHEAD_FOR));
-        }
         let until = match gate {
             _ if memory.live_bytes() < MIN_BORROWED_BYTES => return None,
             Some(_) => self.fetching_since() + FETCH_AHEAD_FOR,
@@ -49,9 +39,13 @@ impl Machines {
         *began.get_or_insert(now)
     }
 
-    /// Borrows the working set of another host's machine from that host, or all its memory.
+    /// Borrows the working set of another host's machine from that host, or all its memory. A call
+    /// that runs out of time is made again, and goes on from what is cached by then.
     pub async fn borrow_ahead(&self, name: &Name, wants_all: bool, deadline: Instant) -> Answer {
-        let borrow = async |machine: Machine| {
+        let borrow = async {
+            let tail =
+                self.fence.log(LogName::machine(name)).tail(Class::Background).await.ok()??;
+            let machine = tail.record.machine()?;
             let (homes, saved) = (&self.host.homes, &machine.saved);
             let lender = homes.lenders.of(machine.owner.as_ref()?, REQUEST_DEADLINE);
             let (chunks, lender) = (homes.chunks_for(name), &*lender);
@@ -59,33 +53,7 @@ impl Machines {
             chunks.borrow(&saved.disk, lender, false).await?;
             chunks.borrow(saved.latest_memory(), lender, wants_all).await
         };
-        self.fetch_with(name, deadline, borrow).await
-    }
-
-    /// Fetches the memory of another host's machine from the bucket, as a fleet of format 5 must.
-    pub async fn fetch_ahead(&self, name: &Name, deadline: Instant) -> Answer {
-        let chunks = self.host.homes.chunks_for(name);
-        let fetch = async |machine: Machine| {
-            chunks.prefetch_written(machine.saved.latest_memory()).await.ok()
-        };
-        self.fetch_with(name, deadline, fetch).await
-    }
-
-    /// A call that runs out of time is made again, and goes on from what is cached by then.
-    async fn fetch_with<Fetch: Future<Output = Option<()>>>(
-        &self,
-        name: &Name,
-        deadline: Instant,
-        fetch: impl FnOnce(Machine) -> Fetch,
-    ) -> Answer {
-        let fetch = async {
-            let tail =
-                self.fence.log(LogName::machine(name)).tail(Class::Background).await.ok()??;
-            fetch(tail.record.machine()?.clone()).await
-        };
-        self.env
-            .timeout_at(deadline, Box::pin(fetch))
-            .await
-            .map_or(Answer::Working, |_| Answer::Done)
+        let outcome = self.env.timeout_at(deadline, Box::pin(borrow)).await;
+        outcome.map_or(Answer::Working, |_| Answer::Done)
     }
 }

@@ -45,10 +45,9 @@ impl Node {
     }
 }
 
-/// Whether the index is listed only where there is a reason. Builds of format 5 post no notices.
+/// Whether the index is listed only where there is a reason.
 pub(super) fn needs_reasons(local: &LocalIncarnation) -> bool {
-    local.env.formats().has_v6()
-        && REPLICA_WALK_INTERVAL_PER_ROW * index_rows(local) > SCAN_INTERVAL
+    REPLICA_WALK_INTERVAL_PER_ROW * index_rows(local) > SCAN_INTERVAL
 }
 
 /// Watches for the events after which anything in the bucket may be unknown to gossip.

@@ -147,8 +147,7 @@ impl Scavenger {
     pub fn begin_if_due(&mut self, local: &Arc<LocalIncarnation>) {
         let (began, last) = (local.env.now(), self.last.clone());
         self.is_first = local.gossip().is_first("scavenge/");
-        // Tools of format 5 post no notice.
-        if !self.is_first || !local.env.formats().has_v6() {
+        if !self.is_first {
             self.on_alarm(began);
         }
         let is_due = |last: &mut Pass| {

@@ -20,7 +20,6 @@
 //! | `restarts` | keeps machines for a host that is restarting, and takes them back |
 //! | `predecessor` | looks for what this host did just before a crash, when its next process is asked for a list |
 //! | `garbage` | collects what deleted machines, volumes and tokens leave in the bucket |
-//! | `new_format` | completes this host's rows once the fleet's format has room for all their fields |
 //! | `snapshots` | saves the rows of a shard as one object, so that a rebuild needs few lookups |
 //!
 //! Rendezvous hashing divides this work among the hosts. Two hosts that divide it differently only
@@ -31,7 +30,6 @@ mod delays;
 mod discovery;
 mod garbage;
 mod index_scan;
-mod new_format;
 mod predecessor;
 mod reconciler;
 mod rescue;
@@ -55,8 +53,5 @@ pub(crate) fn start(node: &Node, local: &Arc<LocalIncarnation>) {
     // Only a new process has yet to catch up. One that has only lost its lease still has its machines.
     if !local.gossip().is_caught_up() {
         local.env.spawn(restarts::take_back(local.clone()));
-    }
-    if local.env.formats().current() < local.env.formats().max() {
-        local.env.spawn(new_format::run(local.clone()));
     }
 }

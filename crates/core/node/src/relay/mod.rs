@@ -4,9 +4,6 @@
 //! threads, so it waits behind no request and no pack. Any other call goes over the connection to
 //! the peer that last answered such a datagram.
 //!
-//! A build of format 5 drops those datagrams unread, and so is never sent a call. Relaying therefore
-//! need not wait for the fleet's format to rise.
-//!
 //! | module | is |
 //! | --- | --- |
 //! | `message` | the datagrams and the calls |

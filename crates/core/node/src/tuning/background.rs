@@ -83,11 +83,7 @@ pub const MIN_BORROWED_BYTES: u64 = 8 << 20;
 /// running by then, so the bucket is read if the last host is slow.
 pub const BORROW_AFTER_MOVE_FOR: Duration = Duration::from_secs(3600);
 pub const LEND_TO_RUNNING_WITHIN: Duration = Duration::from_secs(1);
-/// In a fleet of format 5 pages come from the bucket, if the machine has had a request within this time
-/// and has written at least this much. Less takes no longer to read than a move does anyway.
-pub const BUSY_IF_USED_WITHIN: Duration = Duration::from_secs(2);
-pub const MIN_FETCH_AHEAD_BYTES: u64 = 64 << 20;
-/// How long a host's moves wait for that, all together, and how soon they may do so again.
+/// How long a host's moves wait for their takers to borrow, all together, and how soon they may do so again.
 pub const FETCH_AHEAD_FOR: Duration = Duration::from_secs(20);
 pub const FETCH_AHEAD_AGAIN_AFTER: Duration = Duration::from_secs(60);
 

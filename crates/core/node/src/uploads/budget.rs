@@ -20,7 +20,7 @@ use super::Conditions;
 use super::landed::Landed;
 use crate::tuning::uploads::{
     BUDGET_TIME, DISK_STUCK_AFTER, FULL_LINK_LASTS, MAX_BUDGET_PAGES, MAX_DISK_PAGES,
-    MIN_BUDGET_PAGES, QUIET_DISK_PAGES, QUIET_RESERVE_PAGES, WRITE_PIECE_PAGES,
+    MIN_BUDGET_PAGES, QUIET_DISK_PAGES, QUIET_RESERVE_PAGES,
 };
 
 pub(super) type DiskId = u64;
@@ -130,8 +130,7 @@ impl Budget {
         let has_reserve = all <= limit + QUIET_RESERVE_PAGES || conditions.link.is_silent;
         if own <= QUIET_DISK_PAGES && has_reserve {
             Room::Reserved
-        } else if own > limit
-            || own > MAX_DISK_PAGES && !is_outage && self.is_bounded(disk, conditions)
+        } else if own > limit || own > MAX_DISK_PAGES && !is_outage && !self.awaited.contains(&disk)
         {
             Room::NoneOnDisk
         } else if all > limit {
@@ -140,11 +139,6 @@ impl Budget {
             assert!(all <= MAX_BUDGET_PAGES, "the disks that are not quiet keep to the budget");
             Room::Shared
         }
-    }
-
-    /// Whether [`MAX_DISK_PAGES`] applies. A disk that cannot be staged would pay with its saved memory.
-    fn is_bounded(&self, disk: DiskId, conditions: &Conditions) -> bool {
-        conditions.can_stage_disks && !self.awaited.contains(&disk)
     }
 
     /// Notes how many `pages` a disk holds after a write. It will be `asked` when it is to upload.
@@ -174,16 +168,13 @@ impl Budget {
     }
 
     /// Asks the fullest disks to upload, until the others hold half of what they may, alone and together.
-    /// Where an upload would be a flush, which voids saved memory, none is asked until writes are about to wait.
     pub fn ask_for_uploads(&mut self, conditions: &Conditions) {
         if self.unasked_pages <= MIN_BUDGET_PAGES / 2 || self.failures == Failures::OfMany {
             return;
         }
-        let limit = self.limit(conditions);
-        let most = if conditions.can_stage_disks { limit / 2 } else { limit - WRITE_PIECE_PAGES };
+        let most = self.limit(conditions) / 2;
         while let Some(&(pages, fullest)) = self.unasked.last()
-            && (self.unasked_pages > most
-                || conditions.can_stage_disks && pages > MAX_DISK_PAGES / 2)
+            && (self.unasked_pages > most || pages > MAX_DISK_PAGES / 2)
         {
             self.set_standing(fullest, Standing::Asked(conditions.now)).asked.notify_one();
         }
@@ -248,7 +239,7 @@ mod tests {
     use super::super::tests::{FULL, at};
     use super::*;
 
-    const MIB: usize = WRITE_PIECE_PAGES;
+    const MIB: usize = crate::tuning::uploads::WRITE_PIECE_PAGES;
 
     /// Disks that hold so many MiB, numbered from 0.
     fn holding(mib: &[usize]) -> Budget {
@@ -270,13 +261,9 @@ mod tests {
 
     /// L1063.
     #[test]
-    fn one_disk_is_bounded_on_a_wide_link_unless_it_is_awaited_or_cannot_be_staged() {
+    fn one_disk_is_bounded_on_a_wide_link_unless_it_is_awaited() {
         let (mut budget, now) = (holding(&[48, 24]), at(0, LinkState::default()));
         budget.note_landed(500 * MIB * PAGE_BYTES, &now);
-        let unstaged = Conditions { can_stage_disks: false, ..at(0, now.link) };
-        budget.ask_for_uploads(&unstaged);
-        assert_eq!((budget.room_for(0, MIB, &unstaged), budget.is_asked(0)), (Room::Shared, false));
-
         budget.ask_for_uploads(&now);
         let states = [0, 1].map(|disk| (budget.room_for(disk, MIB, &now), budget.is_asked(disk)));
         assert_eq!(states, [(Room::NoneOnDisk, true), (Room::Shared, false)]);
@@ -318,8 +305,6 @@ mod tests {
     #[test]
     fn the_fullest_disks_are_asked_to_upload_until_the_rest_hold_half_of_the_budget() {
         let mut budget = holding(&[1, 3, 2, 1]);
-        budget.ask_for_uploads(&Conditions { can_stage_disks: false, ..at(0, FULL) });
-        assert!(!budget.is_asked(1));
         budget.ask_for_uploads(&at(0, FULL));
         assert_eq!([0, 1, 2, 3].map(|disk| budget.is_asked(disk)), [false, true, false, false]);
         budget.note_uploaded(1, 0);

@@ -66,7 +66,6 @@ struct State {
 struct Conditions {
     now: Instant,
     link: LinkState,
-    can_stage_disks: bool,
 }
 
 impl Conditions {
@@ -80,11 +79,6 @@ impl Uploads {
     pub fn new(env: Env, limiter: Limiter) -> Self {
         let (state, line, has_more_room) = Default::default();
         Self(Arc::new(Shared { env, limiter, state, line, has_more_room }))
-    }
-
-    /// Whether a record can keep the packs of a root disk that is not its saved one.
-    pub fn can_stage_disks(&self) -> bool {
-        self.0.env.formats().has_v6()
     }
 
     pub fn link(&self) -> LinkState {
@@ -148,9 +142,9 @@ impl Uploads {
 
     /// Changes the state, and starts whatever that allows or calls for.
     fn change<T>(&self, change: impl FnOnce(&mut State, &Conditions) -> T) -> T {
-        let (link, can_stage_disks) = (self.link(), self.can_stage_disks());
+        let link = self.link();
         let mut state = self.0.state.lock();
-        let conditions = Conditions { now: self.0.env.now(), link, can_stage_disks };
+        let conditions = Conditions { now: self.0.env.now(), link };
         let outcome = change(&mut state, &conditions);
         state.turns.iter_mut().for_each(|turns| turns.grant(&conditions));
         state.budget.ask_for_uploads(&conditions);
@@ -318,10 +312,6 @@ impl DiskAccount {
         let _awaited = Awaited(self);
         sync.await
     }
-
-    pub fn can_stage(&self) -> bool {
-        self.uploads.can_stage_disks()
-    }
 }
 
 impl Drop for DiskAccount {
@@ -344,6 +334,6 @@ mod tests {
 
     pub(super) fn at(second: u64, link: LinkState) -> Conditions {
         let now = Instant::default() + Duration::from_secs(second);
-        Conditions { now, link, can_stage_disks: true }
+        Conditions { now, link }
     }
 }

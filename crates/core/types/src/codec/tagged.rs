@@ -5,12 +5,12 @@
 //! for each its name, whether it is required, and its bytes. A tagged field that has its default
 //! value is left out, so to declare one changes no existing bytes.
 //!
-//! | A field that is | read by a build that does not know it | written in format 5 |
+//! | A field that is | read by a build that does not know it | written in a format that lacks it |
 //! | --- | --- | --- |
-//! | `ignorable` | is kept in [`Unknown`], and written back unchanged | is left out |
+//! | `ignorable` | is kept in [`Unknown`], and written back unchanged | is written all the same |
 //! | `required` | is [`DecodeError::UnknownField`] | is [`NeedsNewerFormat`] |
 //!
-//! Format 5 has no list at all. Whether there is one depends on the version byte of the outermost
+//! Formats up to 5 have no list at all. Whether there is one depends on the version byte of the outermost
 //! value, and serde cannot hand such a fact down, nor can postcard hand a custom error up. So both
 //! travel in a thread-local, which is set only for the length of one call.
 
@@ -21,6 +21,7 @@ use serde::de::{DeserializeOwned, Error as _, SeqAccess};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize};
 
+use crate::FleetFormat;
 use crate::codec::{DecodeError, NeedsNewerFormat};
 
 /// Whether the structs in an encoding have their lists of tagged fields.
@@ -30,6 +31,42 @@ pub enum Tags {
     Absent,
     /// Each has one, even if it is empty.
     Present,
+    /// The same, but the only required fields are those of [`FleetFormat::OLDEST`].
+    OfOldest,
+}
+
+impl Tags {
+    /// What the structs of `format` may have.
+    pub fn of(format: FleetFormat) -> Self {
+        if format < FleetFormat::NEWEST { Self::OfOldest } else { Self::Present }
+    }
+}
+
+/// The required fields that hosts of [`FleetFormat::OLDEST`] know. Any other waits for the newest
+/// format. Add to this only when the oldest format is raised.
+const REQUIRED_IN_OLDEST: &[(&str, &[&str])] = &[
+    ("Create", &["image", "volume"]),
+    ("Image", &["parent"]),
+    ("Machine", &["held", "mark"]),
+    (
+        "Profile",
+        &["egress", "encrypted_environment", "project", "sleep_while_waiting", "wake_every_s"],
+    ),
+    ("Resume", &["is_unsynced"]),
+    ("Tombstone", &["next_mark"]),
+    ("Update", &["egress", "egress_headers", "labels", "sleep_while_waiting", "wake_every_s"]),
+    ("Volume", &["is_provisional", "origin", "shares"]),
+];
+
+/// Whether the encoding that is under way on this thread has a place for this required field.
+fn has_place_for(of: &str, field: &str) -> bool {
+    match TAGS.get() {
+        Some(Tags::Absent) => false,
+        Some(Tags::OfOldest) => {
+            REQUIRED_IN_OLDEST.iter().any(|(name, fields)| *name == of && fields.contains(&field))
+        }
+        Some(Tags::Present) | None => true,
+    }
 }
 
 thread_local! {
@@ -71,18 +108,6 @@ pub fn decode<T: DeserializeOwned>(
         (_, Some(field)) => Err(DecodeError::UnknownField { what, field }),
         (value, None) => value.ok_or(DecodeError::Malformed(what)),
     }
-}
-
-/// Whether the value that is being encoded or decoded on this thread has [`Tags::Present`].
-pub fn are_present() -> bool {
-    TAGS.get() == Some(Tags::Present)
-}
-
-/// Ends an [`encode`] with `refusal`, from within an implementation of `Serialize`.
-pub fn refuse<E: serde::ser::Error>(refusal: NeedsNewerFormat) -> E {
-    let error = E::custom(&refusal);
-    REFUSED.set(Some(refusal.0));
-    error
 }
 
 fn read_whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -139,21 +164,19 @@ impl List {
         if *value == T::default() {
             return Ok(());
         }
-        match TAGS.get() {
-            Some(Tags::Absent) if is_required => {
-                return Err(refuse(NeedsNewerFormat(format!("{}.{name}", self.of))));
-            }
-            Some(Tags::Absent) => {}
-            _ => {
-                let bytes = postcard::to_stdvec(value).map_err(E::custom)?.into();
-                self.fields.push(Field { name: name.to_owned(), is_required, bytes });
-            }
+        if is_required && !has_place_for(self.of, name) {
+            REFUSED.set(Some(format!("{}.{name}", self.of)));
+            return Err(E::custom("a required field has no place"));
+        }
+        if TAGS.get() != Some(Tags::Absent) {
+            let bytes = postcard::to_stdvec(value).map_err(E::custom)?.into();
+            self.fields.push(Field { name: name.to_owned(), is_required, bytes });
         }
         Ok(())
     }
 
     pub fn write<S: SerializeStruct>(mut self, mut fixed: S) -> Result<S::Ok, S::Error> {
-        if TAGS.get().map_or(!self.fields.is_empty(), |tags| tags == Tags::Present) {
+        if TAGS.get().map_or(!self.fields.is_empty(), |tags| tags != Tags::Absent) {
             self.fields.sort_by(|a, b| a.name.cmp(&b.name));
             fixed.serialize_field("tagged", &self.fields)?;
         }
@@ -161,7 +184,8 @@ impl List {
     }
 
     pub fn read<'de, A: SeqAccess<'de>>(of: &'static str, rest: &mut A) -> Result<Self, A::Error> {
-        let fields: Vec<Field> = if are_present() { next(rest)? } else { Vec::new() };
+        let has_list = TAGS.get().is_some_and(|tags| tags != Tags::Absent);
+        let fields: Vec<Field> = if has_list { next(rest)? } else { Vec::new() };
         if !fields.is_sorted_by(|a, b| a.name < b.name) {
             return Err(A::Error::custom("tagged fields are out of order"));
         }
@@ -172,7 +196,8 @@ impl List {
         &mut self,
         name: &str,
     ) -> Result<T, E> {
-        let Some(index) = self.fields.iter().position(|field| field.name == name) else {
+        let is_known = |field: &Field| !field.is_required || has_place_for(self.of, name);
+        let Some(index) = self.fields.iter().position(|it| it.name == name && is_known(it)) else {
             return Ok(T::default());
         };
         read_whole(&self.fields.remove(index).bytes).ok_or_else(|| E::custom(name))
@@ -228,14 +253,6 @@ macro_rules! tagged {
             /// One whose tagged fields all have their defaults.
             pub fn new($($fixed: $fixed_type),+) -> Self {
                 Self { $($fixed,)+ $($field: Default::default(),)* unknown: Default::default() }
-            }
-
-            /// The first of its own required fields that is set, which format 5 has no place for.
-            pub fn required_field(&self) -> Option<&'static str> {
-                $(if $crate::tagged!(@is_required $kind) && self.$field != <$type>::default() {
-                    return Some(concat!(stringify!($name), ".", stringify!($field)));
-                })*
-                None
             }
         }
 
@@ -300,6 +317,8 @@ macro_rules! tagged {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Formats;
+    use crate::codec::Versions;
 
     mod earlier {
         crate::tagged! {
@@ -359,6 +378,24 @@ mod tests {
         assert_eq!(decode("a nest", Tags::Absent, &[3]), Ok(Nest::new(3)));
         let guarded = [Nest { guard: Some("owl".into()), ..Nest::new(3) }];
         assert_eq!(encode(1, Tags::Absent, &guarded), Err(NeedsNewerFormat("Nest.guard".into())));
+    }
+
+    #[test]
+    fn a_new_required_field_waits_for_the_newest_format_and_tells_its_reader_of_the_rise() {
+        let versions = Versions { name: "a nest", untagged: None, tagged: 1 };
+        let (oldest, newest) = (FleetFormat::OLDEST, FleetFormat::NEWEST);
+        let (lagging, held_back) = (Formats::up_to(newest), Formats::up_to(oldest));
+        let blue = Nest { colour: "blue".into(), ..Nest::new(3) };
+        let read = versions.decode(&versions.encode(&blue, oldest).unwrap(), &lagging);
+        assert_eq!((read, lagging.current()), (Ok(blue), oldest));
+
+        let guarded = Nest { guard: Some("owl".into()), ..Nest::new(3) };
+        assert_eq!(versions.encode(&guarded, oldest), Err(NeedsNewerFormat("Nest.guard".into())));
+        let bytes = versions.encode(&guarded, newest).unwrap();
+        let unknown = DecodeError::UnknownField { what: "a nest", field: "Nest.guard".into() };
+        assert_eq!(versions.decode::<Nest>(&bytes, &held_back), Err(unknown));
+        let read: Nest = versions.decode(&bytes, &lagging).unwrap();
+        assert_eq!(versions.encode(&read, lagging.current()), Ok(bytes));
     }
 
     #[test]

@@ -171,21 +171,6 @@ async fn a_backup_records_what_an_export_has_left_out() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn memory_that_hosts_of_format_5_would_drop_is_not_imported_into_their_fleet() {
-    let [fleet, backup, mut old] = stores();
-    let (settings, state) = (Settings::default(), DeviceState::Inline(vec![6, 0].into()));
-    let resume = Some(Resume::new(state, 0, settings.shape()));
-    fleet
-        .found_with_saved(settings, Profile::default(), Snapshot { resume, ..Snapshot::default() })
-        .await;
-    fleet.export_to(&backup).await.unwrap();
-    old.0.env = old.0.env.with_max_format(FleetFormat::OLDEST);
-    let error = old.import(&backup).await.unwrap_err().to_string();
-    assert!(error.contains("its saved memory needs format 6"), "{error}");
-    assert!(old.list("volumes/", None).await.unwrap().objects.is_empty());
-}
-
-#[tokio::test(start_paused = true)]
 async fn no_import_gives_an_image_and_a_snapshot_one_name() {
     let [with_snapshot, with_image, first, second] = stores();
     let profile = Profile { purpose: Purpose::SnapshotOf(data().name), ..Profile::default() };

@@ -172,20 +172,13 @@ async fn a_checkpoint_that_is_repeated_with_its_first_epoch_gets_the_first_answe
     assert_eq!(refusal(client.call(&in_that_epoch.header("Idempotency-Key", "new")).await), 409);
 }
 
-/// A host of format 5 leaves the same lease and records behind at a clean exit as at this crash.
 #[tokio::test]
-async fn a_checkpoint_tells_of_a_lost_host_unless_that_had_format_5() {
-    let (lab, mut spec) = (Lab::start(0).await, HostSpec::default());
-    spec.process.args = vec!["--max-format=5".into()];
-    lab.add_host(spec).await.unwrap();
+async fn a_checkpoint_tells_of_a_lost_host() {
+    let lab = Lab::start(1).await;
     lab.client(0).make("vole").await;
-    lab.set_args(0, [""; 0]);
-    for is_told in [false, true] {
-        lab.kill(0).await;
-        lab.restart(0).await.unwrap();
-        until("the format has risen", async || lab.total("roost_fleet_format").await > 5.0).await;
-        let save = post("/v1/machines/vole/checkpoints");
-        let saved = retried(async || lab.client(0).call(&save).await).await;
-        assert_eq!(saved.header("roost-went-back").is_some(), is_told);
-    }
+    lab.kill(0).await;
+    lab.restart(0).await.unwrap();
+    let save = post("/v1/machines/vole/checkpoints");
+    let saved = retried(async || lab.client(0).call(&save).await).await;
+    assert!(saved.header("roost-went-back").is_some());
 }

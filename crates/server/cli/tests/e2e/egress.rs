@@ -58,14 +58,6 @@ async fn bad_rules_and_a_machines_token_change_nothing_and_good_ones_write_no_ro
     succeeds(&mut on_bucket(&other, &format!("import {file}"))).await;
     other.add_host(HostSpec::default()).await.unwrap();
     assert_eq!(rules_of(&other.client(0), "pup").await, rules);
-
-    // A fleet that may have hosts which know no rules takes no machine that has them.
-    let old = Lab::with_flags(1, &["--max-format=5"]).await;
-    assert!(
-        !on_bucket(&old, &format!("import {file} pup")).output().await.unwrap().status.success()
-    );
-    assert_eq!(refusal(old.client(0).call(&create(&rules)).await), 422);
-    assert!(old.objects("machines/").await.is_empty());
 }
 
 #[tokio::test]

@@ -104,14 +104,3 @@ async fn bad_labels_and_filters_change_nothing_and_a_repeat_gets_the_first_label
     assert_eq!(listed(&client, "").await, ["a", "b"]);
     assert_eq!(listed(&client, "label=of%3Da").await, ["a"]);
 }
-
-#[tokio::test]
-async fn a_fleet_of_format_5_refuses_labels() {
-    let lab = Lab::with_flags(1, &["--max-format", "5"]).await;
-    let (client, labels) = (lab.client(0), json!({"labels": {"job": "1"}}));
-    client.make("a").await;
-    for call in [post("/v1/machines").json(&labels), update("a", labels.clone())] {
-        assert_eq!(refusal(client.call(&call).await), 422);
-    }
-    assert_eq!(listed(&client, "state=asleep").await, ["a"]);
-}

@@ -368,14 +368,6 @@ async fn the_command_line_runs_a_project_whose_changes_are_audited_and_whose_use
 }
 
 #[tokio::test]
-async fn a_fleet_of_format_5_refuses_projects() {
-    let lab = Lab::with_flags(1, &["--max-format", "5"]).await;
-    let create = post("/v1/projects").json(&json!({"name": "alpha"}));
-    assert_eq!(refusal(lab.client(0).call(&create).await), 422);
-    assert!(lab.objects("projects/").await.is_empty());
-}
-
-#[tokio::test]
 async fn a_call_whose_body_comes_after_its_project_was_deleted_gives_the_next_of_its_name_nothing()
 {
     let lab = Lab::start(1).await;

@@ -76,9 +76,6 @@ impl Api {
         if let Some(headers) = &rules.headers {
             stored.headers = self.vault()?.encrypt_headers(node, project, headers).await?;
         }
-        if !stored.is_empty() {
-            self.env.formats().require_v6("`egress`")?;
-        }
         Ok(stored)
     }
 

@@ -56,7 +56,6 @@ pub async fn create(
     headers: HeaderMap,
     Input(new): Input<NewLink>,
 ) -> Reply<Response> {
-    api.env.formats().require_v6("a link").map_err(Error::from)?;
     let machine = call.node.machine(call.target()).await?;
     let name = machine.name;
     let port = new.port.map(NonZero::get).filter(|port| *port != machine.settings.port);

@@ -134,7 +134,6 @@ impl Api {
     }
 
     fn courier(&self) -> roost_types::Result<&SigningCourier> {
-        self.env.formats().require_v6("a webhook")?;
         self.courier.get().ok_or_else(crate::error::starting)
     }
 

@@ -155,9 +155,6 @@ impl Ingress {
         let pings = request.extensions.remove::<Arc<Pings>>().filter(|_| writes_file);
         let length = request_body::length(&incoming).filter(|_| pings.is_none());
         let (bytes, framing) = headers::write_request_head(&request, length, client)?;
-        if framing == Framing::Http2 {
-            self.env.formats().require_v6("gRPC")?;
-        }
         if self.env.now() >= deadline {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }

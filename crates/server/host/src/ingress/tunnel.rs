@@ -66,7 +66,6 @@ impl Ingress {
         (credential, token): (Credential, Option<Source>),
         arrived: Instant,
     ) -> Result<Tunnel> {
-        self.env.formats().require_v6("a tunnel")?;
         self.node.check_pace()?;
         let guard = self.in_flight.acquire(machine, self.node.standing_at(machine, credential))?;
         let grant = token.map(|token| Grant::new(&self.env, &self.node, Basis::Secret(token)));

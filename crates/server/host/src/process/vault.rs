@@ -19,8 +19,7 @@ pub fn prepare(
     let (env, fleet_id) = (&parts.env, parts.fleet.fleet_id());
     let fence = Fence::new(env.clone(), parts.bucket.clone());
     let keyring = Keyring::new(env.clone(), fence.clone(), fleet_id, key.texts.clone());
-    let wait = if env.formats().has_v6() { KEYS_STARTUP_WAIT } else { Default::default() };
-    let loading = tokio::time::timeout(wait, tokio::spawn(keyring.clone().start()));
+    let loading = tokio::time::timeout(KEYS_STARTUP_WAIT, tokio::spawn(keyring.clone().start()));
     tokio::spawn(keyring.clone().keep_stored());
     let open = move |node: &Node, policy: &Policy| {
         let vault = Vault::start(node.clone(), fence, keyring);

@@ -72,18 +72,12 @@ impl Keyring {
     }
 
     /// Reads and wraps the keys as a host that starts does, so that no request has to wait for that. This
-    /// goes on until the fleet's format and the bucket allow it.
+    /// goes on until the bucket allows it.
     pub async fn start(self: Arc<Self>) {
-        // Later on, the fleet may have moved on to other cluster keys than this host's.
-        let mut rewraps = true;
         loop {
-            if self.env.formats().has_v6() {
-                match self.load(&mut *self.loader.lock().await, rewraps).await {
-                    Ok(()) => return,
-                    Err(error) => tracing::warn!(%error, "cannot read the fleet's data keys"),
-                }
-            } else {
-                rewraps = false;
+            match self.load(&mut *self.loader.lock().await, true).await {
+                Ok(()) => return,
+                Err(error) => tracing::warn!(%error, "cannot read the fleet's data keys"),
             }
             self.env.sleep_coarsely(KEYS_RETRY_INTERVAL).await;
         }
@@ -123,7 +117,6 @@ impl Keyring {
     }
 
     async fn newest(&self) -> Result<Arc<DataKey>> {
-        self.env.formats().require_v6("a secret")?;
         if self.keys.read().current.is_none() {
             self.reload().await?;
         }

@@ -102,7 +102,6 @@ impl Machine {
         Launch {
             outbound: None,
             clock: None,
-            has_v6: true,
             console: Default::default(),
             name: self.name.clone(),
             settings: Settings::default(),

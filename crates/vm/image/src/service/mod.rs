@@ -101,10 +101,6 @@ impl Builds {
         Order { scope: self.scope.clone(), titles, replaces, sizes }
     }
 
-    fn require_format(&self) -> Result<()> {
-        Ok(self.shop.env.formats().require_v6("making an image through a host")?)
-    }
-
     /// Records a build that is to get its recipe later.
     pub async fn order(&self, order: Order) -> Result<BuildRecord> {
         self.check_order(&order).await?;
@@ -112,7 +108,6 @@ impl Builds {
     }
 
     async fn check_order(&self, order: &Order) -> Result<()> {
-        self.require_format()?;
         if order.titles.len() > MAX_TITLES {
             return Err(Code::TooLarge.because(format!("a build may have {MAX_TITLES} tags")));
         }
@@ -335,7 +330,6 @@ impl Builds {
         sender: Option<Name>,
         body: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
     ) -> Result<String> {
-        self.require_format()?;
         let (records, scope) = (self.shop.records.clone(), self.scope.clone());
         let received =
             self.threads.spawn(async move { records.receive(&scope, name, sender, body).await });

@@ -9,7 +9,7 @@ use roost_driver::{Driver, Guest, GuestError, Launch};
 use roost_fence::image::HIDDEN;
 use roost_store::MemoryBackend;
 use roost_store::fake::FakeBackend;
-use roost_types::{Env, FleetFormat, TokioTimeRuntime};
+use roost_types::{Env, TokioTimeRuntime};
 use tokio::time::sleep;
 
 use super::*;
@@ -32,7 +32,6 @@ impl Driver for NoDriver {
 /// A host, and its own way to the `store`.
 fn host_on(store: &MemoryBackend, seed: u64) -> (Builds, FakeBackend) {
     let env = Env::new(TokioTimeRuntime::seeded(seed));
-    env.formats().advance_to(FleetFormat::V6);
     let way = FakeBackend::new(&env, store);
     let (bucket, cache) = (way.bucket(), Cache::in_memory(MemoryMedium::default(), 1 << 24));
     let chunks = Chunks::new(env.clone(), bucket.clone(), cache);

@@ -111,7 +111,7 @@ impl Node {
                 it.status == Status::Alive && it.incarnation.id != self.incarnation_id()
             });
             peers.sort_by_cached_key(|_| env.random());
-            peers.truncate(if env.formats().has_v6() { ABSENCE_SOURCES } else { 0 });
+            peers.truncate(ABSENCE_SOURCES);
             for peer in peers {
                 if let Some(Answer::Absences(known)) =
                     self.ask(&peer.incarnation, Call::Absences, Duration::ZERO).await
@@ -149,7 +149,6 @@ impl Node {
         &self,
         mut filter: EventFilter,
     ) -> Result<(EventFilter, Portion<Option<Name>>)> {
-        self.env().formats().require_v6("reading events")?;
         if let Some(own) = self.project() {
             let asked = filter.project.get_or_insert_with(|| own.clone());
             if asked != own {

@@ -79,7 +79,6 @@ impl Node {
         settings: WebhookSettings,
         idempotency_key: Option<&str>,
     ) -> Result<Webhook> {
-        self.env().formats().require_v6("a webhook")?;
         let request =
             self.request_id(idempotency_key, &("webhook", name, &settings.url, &settings.kinds));
         let (created_unix_ms, since_unix_ms) =

@@ -305,7 +305,7 @@ impl<'a> Attempt<'a> {
 
     /// It fails only if the set cannot be begun.
     async fn make(&mut self, node: &Node) -> Result<()> {
-        self.name_last_sibling(node);
+        self.name_last_sibling();
         if self.born.is_none() {
             self.begin(node).await?;
         }
@@ -330,11 +330,11 @@ impl<'a> Attempt<'a> {
         Ok(())
     }
 
-    fn name_last_sibling(&mut self, node: &Node) {
+    fn name_last_sibling(&mut self) {
         let (last, others) = self.forks.split_last_mut().expect("a set has a fork");
         let own = || LastSibling { name: last.naming.name().clone(), after: self.epoch_of_last };
         let inherited = self.born.as_ref().and_then(|it| it.last_sibling.clone());
-        let last = node.env().formats().has_v6().then(|| inherited.unwrap_or_else(|| own().into()));
+        let last = Some(inherited.unwrap_or_else(|| own().into()));
         others.iter_mut().for_each(|it| it.naming.last_sibling.clone_from(&last));
     }
 

@@ -73,7 +73,6 @@ impl Node {
             return Err(Code::NameTaken
                 .because(format!("names that begin with {HIDDEN} are kept for builds")));
         }
-        self.env().formats().require_v6("a project")?;
         let request = self.request_id(idempotency_key, &("project", name, quotas));
         let found = self.in_time(self.host.fence.read_project(name, Class::Waiting)).await?;
         let mut freed_unix_ms = 0;

@@ -11,11 +11,10 @@ use parking_lot::Mutex;
 use roost_chunks::{Frozen, InUse, Manifest, PageRun, Space};
 use roost_driver::{Disk, DiskError};
 use roost_types::{Env, Instant, PAGE_BYTES};
-use tokio_util::task::TaskTracker;
 
 use super::guest_cache::GuestCache;
 use crate::tuning::machine::{FLUSH_AFTER, FLUSH_ALONE_AFTER, OVERDUE_AFTER};
-use crate::tuning::uploads::{MAX_BUDGET_PAGES, WRITE_PIECE_PAGES};
+use crate::tuning::uploads::WRITE_PIECE_PAGES;
 use crate::uploads::DiskAccount;
 
 /// The root disk. Writes are acknowledged at once, and become durable with the next commit.
@@ -27,8 +26,6 @@ pub struct RootDisk {
     unflushed: Mutex<Unflushed>,
     /// Held by the write that is waiting for the host's budget. The disk's others queue for this.
     waiting_write: tokio::sync::Mutex<()>,
-    /// See [`RootDisk::waive_budget`].
-    waivers: TaskTracker,
 }
 
 /// What a crash would lose of a root disk.
@@ -77,30 +74,12 @@ impl Unflushed {
 
 impl RootDisk {
     pub(super) fn new(env: Env, space: Space, account: DiskAccount) -> Self {
-        let (unflushed, waiting_write, waivers) = Default::default();
-        Self {
-            cache: GuestCache::new(env.clone()),
-            env,
-            space,
-            account,
-            unflushed,
-            waiting_write,
-            waivers,
-        }
+        let (unflushed, waiting_write) = Default::default();
+        Self { cache: GuestCache::new(env.clone()), env, space, account, unflushed, waiting_write }
     }
 
     pub fn freeze(self: &Arc<Self>) -> FrozenDisk {
-        self.freeze_locked(&mut self.unflushed.lock())
-    }
-
-    /// The same, if the caller has all the `known` moments that there are, so that it can commit this
-    /// one after them.
-    pub fn freeze_after(self: &Arc<Self>, known: usize) -> Option<FrozenDisk> {
         let mut unflushed = self.unflushed.lock();
-        (unflushed.moments().count() == known).then(|| self.freeze_locked(&mut unflushed))
-    }
-
-    fn freeze_locked(self: &Arc<Self>, unflushed: &mut Unflushed) -> FrozenDisk {
         let pages = Mutex::new(DiskPages::Frozen(self.space.freeze()));
         let (writes, at) = (unflushed.writes, self.env.now());
         let moment = Arc::new(Moment { writes, at, files_at: self.files_at(at), pages });
@@ -212,11 +191,6 @@ impl RootDisk {
         self.waiting_write.try_lock().is_err()
     }
 
-    /// While this is kept, writes pass the host's budget if only a flush could make room for them.
-    pub fn waive_budget(&self) -> impl Send + use<> {
-        self.waivers.token()
-    }
-
     /// Completes once the oldest write that is unflushed now is due to be flushed, if there is one.
     pub async fn flush_due(&self) {
         match self.dirty_since() {
@@ -227,10 +201,7 @@ impl RootDisk {
 
     /// Waits until the host's budget has room for so many more `pages`.
     async fn admit(&self, pages: usize) {
-        let held = self.pages_to_upload();
-        let is_waived =
-            !self.waivers.is_empty() && !self.account.can_stage() && held < MAX_BUDGET_PAGES;
-        if !is_waived && !self.account.try_admit(held, pages) {
+        if !self.account.try_admit(self.pages_to_upload(), pages) {
             let _held_back = self.cache.hold();
             let _first_of_this_disk = self.waiting_write.lock().await;
             self.account.admit(|| self.pages_to_upload(), pages).await;

@@ -117,8 +117,8 @@ impl Contents {
     }
 
     /// Whether the rest of it can go in an entry of so many `pages`.
-    pub(super) fn fits(&self, pages: usize, can_stage_disk: bool) -> bool {
-        self.memory_pages() + if can_stage_disk { self.disk_pages() } else { 0 } <= pages
+    pub(super) fn fits(&self, pages: usize) -> bool {
+        self.memory_pages() + self.disk_pages() <= pages
     }
 
     fn memory_pages(&self) -> usize {

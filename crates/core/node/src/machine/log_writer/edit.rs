@@ -28,11 +28,7 @@ pub enum Edit {
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
     Update(Arc<Updating>),
-    Service {
-        command: Option<String>,
-        /// Formats before 6 have no room for the counts.
-        is_counted: bool,
-    },
+    Service(Option<String>),
     /// Have the next owner wake the machine, should this host crash.
     KeepRunning {
         drops_timeout: bool,
@@ -95,7 +91,7 @@ impl Edit {
             Self::Checkpoint(id) if checkpoint(before, id).is_err() => {
                 Some(EventKind::Checkpointed)
             }
-            Self::Service { command, .. } if *command != before.profile.service => {
+            Self::Service(command) if *command != before.profile.service => {
                 Some(EventKind::Updated)
             }
             Self::Timeout(_) | Self::Update(_) if is_updated() => Some(EventKind::Updated),
@@ -157,11 +153,9 @@ impl Edit {
             Self::StayAsleep { drops_timeout: true } => {
                 Arc::make_mut(&mut machine.profile).timeout_unix_ms = None;
             }
-            Self::Service { command, is_counted } => {
+            Self::Service(command) => {
                 let profile = Arc::make_mut(&mut machine.profile);
-                if *is_counted {
-                    profile.service_counts.count(profile.service.as_deref(), command.as_deref());
-                }
+                profile.service_counts.count(profile.service.as_deref(), command.as_deref());
                 profile.service.clone_from(command);
             }
             Self::Update(updating) => apply_update(&updating.update, machine, now_unix_ms)?,

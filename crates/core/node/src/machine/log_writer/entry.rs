@@ -195,9 +195,8 @@ impl WriterTask {
             pages.memory.is_empty() || turn_class != Some(TurnClass::Disk),
             "no memory takes a root disk's turn"
         );
-        // The state of a guest's devices is not cut into steps, and nor is a disk that cannot be staged.
-        let stepped_disk = pages.disk.filter(|_| self.can_hold);
-        let stepped = pages.memory.first().copied().into_iter().chain(stepped_disk);
+        // The state of a guest's devices is not cut into steps.
+        let stepped = pages.memory.first().copied().into_iter().chain(pages.disk);
         assert!(
             stepped.map(Frozen::unsaved_weight).sum::<usize>() <= grant.pages,
             "an entry has no more pages than its turn allows"
@@ -229,10 +228,7 @@ impl WriterTask {
         let Entry { mut machine, packed, disk, class, upload, ends_sleep, _turn } = entry;
         let run = self.run.as_ref().filter(|_| !edit.ends_run());
         let manifests = run.map(|run| run.disk.manifests(disk.as_ref())).unwrap_or_default();
-        machine.held = match self.can_hold {
-            true => self.packs_to_hold(&machine.saved.disk, &manifests),
-            false => Vec::new(),
-        };
+        machine.held = self.packs_to_hold(&machine.saved.disk, &manifests);
         machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
         let is_needed = {
@@ -262,7 +258,7 @@ impl WriterTask {
                 self.services.host.events.record(kind, &self.name, last);
             }
             self.publish(last, is_new_epoch);
-            if matches!(edit, Edit::Service { .. } | Edit::Update(_)) {
+            if matches!(edit, Edit::Service(_) | Edit::Update(_)) {
                 self.status.updated.notify_one();
             }
             metrics::counter!("roost_commits_total", "of" => label).increment(1);

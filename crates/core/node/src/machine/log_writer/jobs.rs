@@ -154,17 +154,12 @@ impl Jobs {
     }
 
     /// The oldest root disk that is not saved yet, of the job that is `under_way` or a later one, if it
-    /// may be saved before the jobs ahead of it end. Unless the record `can_hold` their disks, none
-    /// passes a job that keeps its own.
-    pub fn disk_to_go_ahead<'a>(
-        &'a self,
-        under_way: Option<&'a Job>,
-        can_hold: bool,
-    ) -> Option<&'a FrozenDisk> {
+    /// may be saved before the jobs ahead of it end.
+    pub fn disk_to_go_ahead<'a>(&'a self, under_way: Option<&'a Job>) -> Option<&'a FrozenDisk> {
         for job in under_way.into_iter().chain(self.iter()) {
             match job.contents.disk() {
                 Some(disk) if !disk.is_durable() => return Some(disk),
-                _ if job.is_barrier() || job.keeps_its_moment() && !can_hold => return None,
+                _ if job.is_barrier() => return None,
                 _ => {}
             }
         }

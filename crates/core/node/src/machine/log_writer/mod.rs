@@ -122,7 +122,6 @@ impl LogWriter {
             jobs: Jobs::new(arriving),
             run: None,
             must_roll_back: false,
-            can_hold: false,
         };
         // The record of a machine that has lain dormant is no news.
         if context.status.get().record.is_none() {
@@ -275,8 +274,6 @@ struct WriterTask {
     run: Option<Run>,
     /// Once a commit has failed, nothing that builds on its pages may be saved or acknowledged.
     must_roll_back: bool,
-    /// Whether the fleet's format has [`Machine::held`]. This changes only between entries.
-    can_hold: bool,
 }
 
 impl WriterTask {
@@ -369,7 +366,6 @@ impl WriterTask {
             self.status.progress.set_disk(&run.disk.account);
             self.run = Some(run);
         }
-        self.can_hold = self.services.uploads.can_stage_disks();
     }
 
     fn run(&self) -> &Run {

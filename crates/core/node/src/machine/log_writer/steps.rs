@@ -17,7 +17,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Error, Instant};
 
 use super::entry::Grant;
-use super::{Contents, Edit, Job, WriterTask};
+use super::{Contents, Job, WriterTask};
 use crate::calls::Detail;
 use crate::machine::disks::{CommitError, FrozenDisk};
 use crate::tuning::uploads::{FREE_PAGES, HANDICAP_PER_PAGE, REVIEW_INTERVAL};
@@ -88,9 +88,7 @@ impl WriterTask {
             let need = self.need_of(job);
             let own = volume.is_none().then(|| own_place.pages_for(&need, self)).flatten();
             let may_finish = need.pages <= FREE_PAGES || !self.would_hold_up_a_disk(job);
-            if let Some(pages) =
-                own.filter(|&pages| may_finish && job.contents.fits(pages, self.can_hold))
-            {
+            if let Some(pages) = own.filter(|&pages| may_finish && job.contents.fits(pages)) {
                 drop(errands_place);
                 return Box::pin(self.finish(job, own_place.grant(&need, pages))).await;
             }
@@ -133,7 +131,7 @@ impl WriterTask {
         let now = self.services.env.now();
         job.contents.disk().is_none_or(FrozenDisk::is_durable)
             && self.run.as_ref().is_some_and(|run| run.disk.needs_flush_at_once(now))
-            && self.jobs.disk_to_go_ahead(Some(job), self.can_hold).is_some()
+            && self.jobs.disk_to_go_ahead(Some(job)).is_some()
     }
 
     /// Runs errands until a job has been queued.
@@ -187,14 +185,11 @@ impl WriterTask {
     }
 
     /// The most pressing errand, while `job` is under way.
-    fn errand(&mut self, job: Option<&Job>) -> Option<Errand> {
+    fn errand(&self, job: Option<&Job>) -> Option<Errand> {
         let run = self.run.as_ref().filter(|_| !self.must_roll_back)?;
-        let (now, can_stage) = (self.services.env.now(), self.can_hold);
-        let is_asked = run.disk.account.is_asked();
-        // A disk that cannot be staged can make room only by being saved.
-        let must_make_room = is_asked && !can_stage;
-        if (run.disk.needs_flush_at_once(now) || must_make_room)
-            && let Some(disk) = self.jobs.disk_to_go_ahead(job, can_stage)
+        let now = self.services.env.now();
+        if run.disk.needs_flush_at_once(now)
+            && let Some(disk) = self.jobs.disk_to_go_ahead(job)
         {
             return Some(Errand::Flush(disk.clone()));
         }
@@ -203,25 +198,7 @@ impl WriterTask {
         {
             return Some(Errand::ExpireMemory);
         }
-        if must_make_room {
-            self.queue_flush_for_room(job);
-        }
-        (is_asked && can_stage).then_some(Errand::StageDisk)
-    }
-
-    /// The writes of a guest that is resuming are not saved. If it fails to start, its memory can then
-    /// be resumed again.
-    fn queue_flush_for_room(&mut self, job: Option<&Job>) {
-        let has_memory = self.machine().saved.resume.is_some() || job.is_some();
-        let may_be_resuming = has_memory && self.status.get().gate.is_none();
-        let known = job.into_iter().chain(self.jobs.iter()).filter_map(|it| it.contents.disk());
-        if !may_be_resuming
-            && !self.run().disk.is_being_flushed()
-            && let Some(disk) = self.run().disk.freeze_after(known.count())
-        {
-            let (commits, now) = (&self.status.commits, self.services.env.now());
-            self.jobs.push(Job::new(Contents::Disk(disk), Edit::None, commits, now));
-        }
+        run.disk.account.is_asked().then_some(Errand::StageDisk)
     }
 
     /// When memory that a crash would resume gets too old. Without a live lease the guest answers
@@ -249,7 +226,7 @@ impl WriterTask {
         let Some(pages) = place.pages_for(&need, self) else { return Ok(false) };
         let grant = place.grant(&need, pages);
         let _counted = self.status.commits.count_upload(self.services.env.now());
-        let fits = unsaved_weight <= pages || !self.can_hold;
+        let fits = unsaved_weight <= pages;
         match errand {
             Errand::Flush(disk) if fits => Box::pin(self.flush_ahead(&disk, grant)).await?,
             Errand::Flush(_) | Errand::StageDisk => Box::pin(self.stage_disk(grant)).await?,
@@ -264,10 +241,9 @@ impl WriterTask {
         let (now, run) = (env.now(), self.run.as_ref().filter(|_| !self.must_roll_back));
         let of_the_run = async {
             let Some(run) = run else { return pending().await };
-            // A disk that is queued may fall due, and one that cannot make room yet may become able to.
-            let may_be_called_for =
-                run.disk.is_being_flushed() || run.disk.account.is_asked() && !self.can_hold;
-            let times = [may_be_called_for.then(|| now + REVIEW_INTERVAL), memory_expires_at];
+            // A disk that is queued may fall due.
+            let review_at = run.disk.is_being_flushed().then(|| now + REVIEW_INTERVAL);
+            let times = [review_at, memory_expires_at];
             let timer = async {
                 let Some(at) = times.into_iter().flatten().min() else { return pending().await };
                 env.sleep_until(at.max(now + SHORT_PAUSE)).await;

@@ -172,7 +172,6 @@ impl Owner<'_> {
             return Continue(());
         };
         let captured = async {
-            self.make_way_for_disk(&mut save).await?;
             self.make_room(&mut save).await?;
             self.sync_for_call(&mut save, call).await?;
             self.mark_if_busy().await;
@@ -284,7 +283,7 @@ impl Owner<'_> {
             }
         };
         let mut resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
-        resume.is_unparked = !is_parked && self.env.formats().has_v6();
+        resume.is_unparked = !is_parked;
         let is_first = std::mem::take(&mut self.run().has_new_memory);
         let runs = self.ownership.memory_age.capture(self.env.now());
         Ok((Capture::new(&self.spaces, runs, resume, save.gate.guest.platform(), is_first), pause))

@@ -91,9 +91,7 @@ impl Owner<'_> {
                 Err(refusal) => return answer(reply, Err(refusal)),
             },
             Command::Update(update) => self.edit_for(update),
-            Command::SetService(command) => {
-                Edit::Service { command, is_counted: self.env.formats().has_v6() }
-            }
+            Command::SetService(command) => Edit::Service(command),
             Command::AcceptGoingBack { at_unix_ms } => Edit::AcceptGoingBack(at_unix_ms),
         };
         self.settle();

@@ -3,9 +3,6 @@
 //! A capture copies all that the guest has changed into the host's own memory, where it stays until
 //! it is uploaded. If that would not fit, the kernel would kill a guest. So the pages are first
 //! staged, as many at a time as do fit, while the guest runs on.
-//!
-//! So are those of a large checkpoint or fork, while the fleet's format does not let a root disk pass
-//! one. The disk is flushed between the steps.
 
 use roost_driver::GuestError;
 use roost_types::PAGE_BYTES;
@@ -18,32 +15,10 @@ use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, SYNC_CHECK_I
 impl Owner<'_> {
     /// Returns once a capture would fit, or the guest has shown that it changes memory too fast.
     pub(super) async fn make_room(&self, save: &mut Save) -> Result<(), Uncaptured> {
-        let why = "its host has no memory for a copy of it, and is waiting for the bucket";
-        self.stage_until(|| self.pages_that_fit(), why, save).await
-    }
-
-    /// Returns once a checkpoint or a fork would not hold a root disk up for long.
-    pub(super) async fn make_way_for_disk(&self, save: &mut Save) -> Result<(), Uncaptured> {
-        let uploads = &self.context.machines.services.uploads;
-        // Staging keeps other commands out, and one of them may be meant to put this timeout off.
-        let is_needed = !uploads.can_stage_disks() && !self.timer.deletes();
-        let most = || is_needed.then(|| 2 * uploads.trusted_pages());
-        let why = "the bucket has not taken the first part of its memory in time";
-        self.stage_until(most, why, save).await
-    }
-
-    /// Stages the guest's changes until it has no more than the `most` that a capture may copy. If the
-    /// save must be refused meanwhile, its caller is told `why`.
-    async fn stage_until(
-        &self,
-        most: impl Fn() -> Option<usize>,
-        why: &str,
-        save: &mut Save,
-    ) -> Result<(), Uncaptured> {
         let (phase, memory) = (Phase::Saving(save.purpose, SaveStep::Staging), &self.spaces.memory);
         let mut pages_left = 2 * memory.pages() as usize;
         let staging = async {
-            while let Some(pages) = most().filter(|_| pages_left > 0) {
+            while let Some(pages) = self.pages_that_fit().filter(|_| pages_left > 0) {
                 pages_left = pages_left.saturating_sub(pages);
                 let unsaved = memory.unsaved_weight();
                 match save.gate.guest.copy_ahead(pages.saturating_sub(unsaved)).await {
@@ -54,7 +29,7 @@ impl Owner<'_> {
                 if !self.context.status.commits.has_urgent_pages() {
                     self.log_writer.stage(memory.freeze(), save.purpose != SaveFor::Idleness);
                 }
-                self.await_upload(save, why).await?;
+                self.await_upload(save).await?;
             }
             Ok(())
         };
@@ -69,8 +44,8 @@ impl Owner<'_> {
         ((pages as u64) < self.spaces.memory.pages()).then_some(pages)
     }
 
-    /// Waits for a step of staging to land. If the save must be refused, its caller is told `why`.
-    async fn await_upload(&self, save: &mut Save, why: &str) -> Result<(), Uncaptured> {
+    /// Waits for a step of staging to land.
+    async fn await_upload(&self, save: &mut Save) -> Result<(), Uncaptured> {
         let (env, progress) = (&self.env, &self.context.status.progress);
         loop {
             let moved_at = progress.moved_at();
@@ -80,6 +55,7 @@ impl Owner<'_> {
                 self.context.status.update(|it| it.has_staged = true);
             }
             if env.now() + SYNC_CHECK_INTERVAL > save.by {
+                let why = "its host has no memory for a copy of it, and is waiting for the bucket";
                 return Err(Uncaptured::Refused(self.not_saved(why)));
             }
             if !self.context.status.commits.has_urgent_pages() {

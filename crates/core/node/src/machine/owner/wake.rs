@@ -329,9 +329,6 @@ impl Owner<'_> {
         let disk_writes = self.spaces.disk_writes();
         let starting = async {
             let mut starting = machines.host.parts.driver.start(launch);
-            // A boot may write more than the root disk holds unflushed. A flush would void the
-            // memory of a guest that is resuming, which has only to be refreshed.
-            let _waiver = is_resuming.then(|| self.spaces.disk.waive_budget());
             match env.timeout_at(deadline, &mut starting).await {
                 // The guest has written to its disks, so the saved memory no longer goes with them
                 // and this guest has the only copy.
@@ -376,7 +373,6 @@ impl Owner<'_> {
         let bucket = self.context.machines.host.parts.bucket.clone();
         Launch {
             clock: Some(Arc::new(move || bucket.unix_time_ms())),
-            has_v6: self.env.formats().has_v6(),
             console: self.context.status.console.clone(),
             name: self.context.name.clone(),
             settings: self.settings().with_shape(self.spaces.shape),

@@ -9,7 +9,7 @@ use roost_types::FleetFormat;
 use tokio::process::Command;
 
 use super::keys::KeyedCalls;
-use super::rolling::{Release, upgrade_under_load};
+use super::rolling::Release;
 use crate::backups::on_bucket;
 use crate::fleet::{record, refused, tool};
 use crate::harness::processes::succeeds;
@@ -166,11 +166,6 @@ async fn linux_data_opens_whole(format: u32) {
     drop(lab);
     let client = other.client(other.add_host(HostSpec::default()).await.unwrap());
     check_data(&other, &client, &left).await;
-}
-
-#[tokio::test]
-async fn a_fleet_of_format_5_is_upgraded_under_load_and_keeps_its_tokens_and_keys() {
-    upgrade_under_load(Release { binary: Some(old_build(5).await), args: &[] }).await;
 }
 
 #[tokio::test]

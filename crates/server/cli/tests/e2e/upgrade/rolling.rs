@@ -1,12 +1,10 @@
-//! Upgrading a fleet host by host, from format 5 to format 6.
+//! Upgrading a fleet host by host, from format 6 to format 7.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_store::{Backend, Part};
 use tokio::sync::RwLock;
 
 use super::keys::KeyedCalls;
@@ -31,19 +29,6 @@ impl Release {
         host.process.args = self.args.iter().map(ToString::to_string).collect();
         host
     }
-}
-
-/// The version bytes of the records under `prefix`. Format 5 writes 6, and format 6 writes 7.
-async fn record_versions(lab: &Lab, prefix: &str) -> Vec<u8> {
-    let mut found = BTreeSet::new();
-    for (key, _) in lab.objects(prefix).await {
-        let Ok(entry) = lab.store.get(&key, Part::Whole).await else { continue };
-        // An entry ends with its record, a hash of 32 bytes, the record's length and a mark.
-        if let [rest @ .., a, b, c, d, b'R', b'O', b'O' | b'B', _] = &entry.bytes[..] {
-            found.insert(rest[rest.len() - 32 - u32::from_le_bytes([*a, *b, *c, *d]) as usize]);
-        }
-    }
-    found.into_iter().collect()
 }
 
 /// A fleet of old hosts, and the names of its busy machines, each of which has a volume.
@@ -108,10 +93,10 @@ pub async fn fork_through_each_host(lab: &Lab) {
     }
 }
 
-/// This build, held to format 5, stands for the older release.
+/// This build, held to format 6, stands for the older release.
 #[tokio::test]
 async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_is_wrong() {
-    upgrade_under_load(Release { binary: None, args: &["--max-format=5"] }).await;
+    upgrade_under_load(Release { binary: None, args: &["--max-format=6"] }).await;
 }
 
 /// Upgrades a fleet, with one roll-back on the way. No request may fail or get a wrong answer.
@@ -149,27 +134,23 @@ pub async fn upgrade_under_load(old: Release) {
         restart(1, NEW).await;
         // With one old host left, nothing is in the new format, so the others can still go back.
         let shown = succeeds(&mut tool(&lab, "fleet show", "")).await;
-        assert!(shown.contains("host-2 reads up to format 5"), "{shown}");
+        assert!(shown.contains("host-2 reads up to format 6"), "{shown}");
         restart(0, &old).await;
         restart(2, NEW).await;
         assert_eq!(
             (record(&lab).await["format"].as_u64(), formats().await),
-            (Some(5), vec![5.; 3])
+            (Some(6), vec![6.; 3])
         );
-        assert_eq!(record_versions(&lab, "machines/").await, [6]);
-        assert_eq!(record_versions(&lab, "volumes/").await, [6]);
 
         restart(0, NEW).await;
-        until("every host writes the new format", async || formats().await == [6.; 3]).await;
+        until("every host writes the new format", async || formats().await == [7.; 3]).await;
         work().await;
         // Its machines move by entries in the new format.
         restart(1, NEW).await;
-        assert_eq!(record_versions(&lab, "machines/").await, [6, 7]);
-        assert_eq!(record_versions(&lab, "volumes/").await, [6, 7]);
         assert_eq!(lab.total("roost_gossip_skipped_total").await, 0.0);
 
         let complaint = refused(&lab, old.host()).await;
-        assert!(complaint.contains("the fleet writes format 6"), "{complaint}");
+        assert!(complaint.contains("the fleet writes format 7"), "{complaint}");
         work().await;
     };
     tokio::select! {

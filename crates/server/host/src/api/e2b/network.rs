@@ -124,9 +124,8 @@ impl Access {
         (self.is_allowance || !self.outbound).then_some(self.outbound)
     }
 
-    pub fn rules(&self, api: &Api) -> EgressRules {
-        let redundant = api.env.formats().has_v6().then_some(&self.redundant);
-        self.needed.as_ref().or(redundant).cloned().unwrap_or_default()
+    pub fn rules(&self) -> EgressRules {
+        self.needed.as_ref().unwrap_or(&self.redundant).clone()
     }
 }
 
@@ -154,7 +153,7 @@ pub async fn update(
     refuse_any([(network.allow_public_traffic.is_some(), "changing allowPublicTraffic here")])?;
     let access = network.access(None)?;
     super::sandboxes::find(&call.node, call.target()).await?;
-    let egress = api.store_rules_for(&access.rules(&api), &call).await?;
+    let egress = api.store_rules_for(&access.rules(), &call).await?;
     let update = if network.has_only_headers() {
         Update { egress_headers: Some(egress.headers), ..Update::default() }
     } else {

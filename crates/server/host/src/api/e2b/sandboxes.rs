@@ -127,12 +127,10 @@ impl NewSandbox {
             ("sandbox", title.name(), self.memory_mib, self.cpu_count, self.volume()?, &extras);
         let naming = node.naming(None, key, &(what, &access))?.of_build(build);
         let make = || async {
-            let egress = api.store_rules(&access.rules(api), node, node.project()).await?;
-            let mut extras = Extras { egress, ..extras.clone() };
-            if api.env.formats().has_v6() {
-                extras.encrypted_environment =
-                    api.vault()?.keyring.encrypt_environment(&extras.environment).await?;
-            }
+            let egress = api.store_rules(&access.rules(), node, node.project()).await?;
+            let encrypted_environment =
+                api.vault()?.keyring.encrypt_environment(&extras.environment).await?;
+            let extras = Extras { egress, encrypted_environment, ..extras.clone() };
             self.make_from(&template, node, &naming, extras, &access).await
         };
         let made = node.with_image(Some(&template), make);
@@ -191,7 +189,7 @@ impl Api {
             "clientID": "roost",
             "envdVersion": ENVD_VERSION,
             "envdAccessToken": token,
-            "trafficAccessToken": self.tokens.for_traffic(machine, key, source).filter(|_| self.env.formats().has_v6()),
+            "trafficAccessToken": self.tokens.for_traffic(machine, key, source),
             "domain": domain_with_port(&self.domain, headers),
             "cpuCount": machine.settings.cpus,
             "memoryMB": machine.settings.memory_mib,

@@ -29,7 +29,7 @@ async fn ask(env: &Env, url: &str, endpoint: Option<&str>) -> anyhow::Result<Vec
     let backend = roost_store::connect(env, url, endpoint)?;
     let fence = &Fence::new(env.clone(), Bucket::new(env.clone(), backend));
     let fleet = fence.read_fleet(Class::Waiting).await?.context("the fleet has no host yet")?;
-    anyhow::ensure!(fleet.format >= FleetFormat::V6, "a fleet has none before format 6");
+    anyhow::ensure!(fleet.format >= FleetFormat::OLDEST, "its hosts are too old to be asked");
     let key = ClusterKey::from_environment().ok().context("no host answers without the secrets")?;
     let keys = key.for_joining(fence).await?.for_fleet(&fleet.id, &roost_store::prefix_of(url)?);
     // Nothing calls back, so the port need not be one that hosts can reach.

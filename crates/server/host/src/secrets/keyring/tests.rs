@@ -4,13 +4,12 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use roost_store::{Bucket, Condition, MemoryBackend};
-use roost_types::{FleetFormat, SystemRuntime};
+use roost_types::SystemRuntime;
 
 use super::*;
 
 fn fleet() -> (Env, Bucket) {
     let env = Env::new(SystemRuntime::current());
-    env.formats().advance_to(FleetFormat::V6);
     (env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())))
 }
 
