@@ -6,11 +6,12 @@ mod dev;
 mod environment;
 mod logs;
 mod tuning;
+mod variables;
 
 use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// A fleet manager for suspendable microVMs, with no central control service.
 ///
@@ -68,7 +69,12 @@ fn main() -> ExitCode {
     #[cfg(feature = "test-hooks")]
     roost_test_hooks::install();
 
-    let cli = Cli::parse();
+    let mut tree = Cli::command();
+    let given = tree.get_matches_mut();
+    let cli = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.format(&mut tree).exit());
+    for (variable, flag) in variables::unread(&tree, &given, |it| std::env::var_os(it).is_some()) {
+        eprintln!("warning: this command does not read {variable}; give it --{flag}");
+    }
     match tidied.and_then(|()| run(cli)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -92,32 +98,11 @@ fn run(cli: Cli) -> anyhow::Result<()> {
         Command::Import(args) => roost_backup::import(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
-            let mut command = <Cli as clap::CommandFactory>::command();
+            let mut command = Cli::command();
             // The generator panics if it cannot write, as into a pipe that has been closed.
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut command, "roost", &mut script);
             Ok(std::io::stdout().write_all(&script)?)
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::CommandFactory;
-
-    use super::*;
-
-    #[test]
-    fn every_flag_can_be_set_in_the_environment() {
-        Cli::command().debug_assert();
-        let mut commands = vec![Cli::command()];
-        while let Some(command) = commands.pop() {
-            for flag in command.get_arguments() {
-                let Some(long) = flag.get_long() else { continue };
-                let variable = format!("ROOST_{}", long.to_uppercase().replace('-', "_"));
-                assert_eq!(flag.get_env(), Some(variable.as_ref()), "{command} --{long}");
-            }
-            commands.extend(command.get_subcommands().cloned());
         }
     }
 }

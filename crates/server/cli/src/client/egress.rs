@@ -16,14 +16,14 @@ const REFUSAL_COLUMNS: &[Column] =
 pub struct Rules {
     /// Let it reach only these domains, which may begin with `*.`, and CIDRs. This and --deny
     /// turn `outbound` on, and replace all the rules that it had
-    #[arg(long, env = "ROOST_ALLOW", value_name = "DOMAIN|CIDR,…", value_delimiter = ',')]
+    #[arg(long, value_name = "DOMAIN|CIDR,…", value_delimiter = ',')]
     allow: Option<Vec<String>>,
     /// Let it reach all but these CIDRs
-    #[arg(long, env = "ROOST_DENY", value_name = "CIDR,…", value_delimiter = ',')]
+    #[arg(long, value_name = "CIDR,…", value_delimiter = ',')]
     deny: Option<Vec<String>>,
     /// Set a header on its HTTPS requests to a domain; repeat this for more. The value may contain
     /// `${secret.NAME}`. By itself this replaces only the headers, and allows nothing
-    #[arg(long, env = "ROOST_HEADER", value_name = "'DOMAIN=NAME: VALUE'", value_parser = header)]
+    #[arg(long, value_name = "'DOMAIN=NAME: VALUE'", value_parser = header)]
     #[arg(hide_env_values = true)]
     header: Vec<[String; 3]>,
 }

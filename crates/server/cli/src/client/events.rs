@@ -26,7 +26,7 @@ pub struct Events {
     /// Only this machine's
     machine: Option<Name>,
     /// Only this project's [default: the token's own, or for the operator all]
-    #[arg(long, env = "ROOST_PROJECT", value_name = "NAME")]
+    #[arg(long, value_name = "NAME")]
     project: Option<Name>,
     /// Print each new event as it happens, until interrupted. With --json, each is one line
     #[arg(long, short, env = "ROOST_FOLLOW", value_parser = yes_or_no())]

@@ -112,17 +112,17 @@ pub struct New {
     /// What to call the image; the E2B SDKs ask for `base` by default
     name: Name,
     /// If the name is taken, move it to the new image once that is ready
-    #[arg(long, env = "ROOST_REPLACE", value_parser = yes_or_no())]
+    #[arg(long, value_parser = yes_or_no())]
     replace: bool,
     /// Its machines' memory, unless they ask for another size and so boot [default: 256, or its source's]
-    #[arg(long, env = "ROOST_MEMORY_MIB", value_name = "N")]
+    #[arg(long, value_name = "N")]
     memory_mib: Option<u32>,
     /// Its machines' root disk, unless they ask for a larger one and so boot [default: 2048 or more]
-    #[arg(long, env = "ROOST_DISK_MIB", value_name = "N")]
+    #[arg(long, value_name = "N")]
     disk_mib: Option<u32>,
     /// Its machines' processors, unless they ask for another number and so boot [default: 1, or its
     /// source's]
-    #[arg(long, env = "ROOST_CPUS", value_name = "N")]
+    #[arg(long, value_name = "N")]
     cpus: Option<u32>,
 }
 

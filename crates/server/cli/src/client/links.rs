@@ -16,10 +16,10 @@ pub struct Url {
     /// The machine's name
     machine: Name,
     /// The guest's port [default: the machine's own]
-    #[arg(long, env = "ROOST_PORT", value_name = "N")]
+    #[arg(long, value_name = "N")]
     port: Option<NonZero<u16>>,
     /// How long the link is good for [default: an hour]
-    #[arg(long, env = "ROOST_EXPIRES_IN_S", value_name = "N")]
+    #[arg(long, value_name = "N")]
     expires_in_s: Option<NonZero<u32>>,
 }
 

@@ -25,7 +25,7 @@ const MACHINE_COLUMNS: &[Column] = &[
 #[derive(Clone, Copy, clap::Args)]
 pub struct Force {
     /// Go ahead at once, like a power cut, without the files that the guest has not synced
-    #[arg(long, env = "ROOST_FORCE", value_parser = super::yes_or_no())]
+    #[arg(long, value_parser = super::yes_or_no())]
     force: bool,
 }
 
@@ -46,7 +46,7 @@ pub struct Create {
     #[command(flatten)]
     settings: Changeable,
     /// A volume to attach
-    #[arg(long, env = "ROOST_VOLUME", value_name = "NAME")]
+    #[arg(long, value_name = "NAME")]
     volume: Option<Name>,
     /// The port that its plain address reaches [default: 8080]
     #[arg(long, env = "ROOST_DEFAULT_PORT", value_name = "N")]
@@ -60,36 +60,36 @@ pub struct Create {
 #[derive(clap::Args, serde::Serialize)]
 pub struct Changeable {
     /// The size of its memory
-    #[arg(long, env = "ROOST_MEMORY_MIB", value_name = "N")]
+    #[arg(long, value_name = "N")]
     memory_mib: Option<u32>,
     /// The size of its root disk, which can later only grow
-    #[arg(long, env = "ROOST_DISK_MIB", value_name = "N")]
+    #[arg(long, value_name = "N")]
     disk_mib: Option<u32>,
     /// How many processors it has
-    #[arg(long, env = "ROOST_CPUS", value_name = "N")]
+    #[arg(long, value_name = "N")]
     cpus: Option<u32>,
     /// How long it stays awake with nothing to do; 0 for ever
-    #[arg(long, env = "ROOST_IDLE_TIMEOUT_MS", value_name = "N")]
+    #[arg(long, value_name = "N")]
     idle_timeout_ms: Option<u64>,
     /// Wake it every so many seconds, with no request: at least 5, or 0 for never
-    #[arg(long, env = "ROOST_WAKE_EVERY_S", value_name = "N")]
+    #[arg(long, value_name = "N")]
     wake_every_s: Option<u32>,
     /// Pause it while it only waits on its connections, keep those, and wake it when bytes come
-    #[arg(long, env = "ROOST_SLEEP_WHILE_WAITING", value_name = "BOOL", value_parser = super::yes_or_no())]
+    #[arg(long, value_name = "BOOL", value_parser = super::yes_or_no())]
     #[arg(num_args = 0..=1, default_missing_value = "true", require_equals = true)]
     sleep_while_waiting: Option<bool>,
     /// Keep its process, frozen, once it is idle. A new machine does, unless it is a probe
-    #[arg(long, env = "ROOST_PAUSE", value_name = "BOOL", value_parser = super::yes_or_no())]
+    #[arg(long, value_name = "BOOL", value_parser = super::yes_or_no())]
     pause: Option<bool>,
     /// Let its default port, and those in --public-ports, answer without a token
-    #[arg(long, env = "ROOST_PUBLIC", value_name = "BOOL", value_parser = super::yes_or_no())]
+    #[arg(long, value_name = "BOOL", value_parser = super::yes_or_no())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     public: Option<bool>,
     /// The other ports that --public opens; `none` for none
-    #[arg(long, env = "ROOST_PUBLIC_PORTS", value_name = "N,…", value_parser = ports)]
+    #[arg(long, value_name = "N,…", value_parser = ports)]
     public_ports: Option<BTreeSet<u16>>,
     /// Let it open connections to the internet
-    #[arg(long, env = "ROOST_OUTBOUND", value_name = "BOOL", value_parser = super::yes_or_no())]
+    #[arg(long, value_name = "BOOL", value_parser = super::yes_or_no())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     outbound: Option<bool>,
     #[command(flatten)]
@@ -103,7 +103,7 @@ pub struct Changeable {
 #[derive(clap::Args)]
 pub struct Labels {
     /// A label to find it by; repeat this for more. They replace all that it had; `none` for none
-    #[arg(long, env = "ROOST_LABEL", value_name = "KEY=VALUE", value_parser = label_or_none)]
+    #[arg(long, value_name = "KEY=VALUE", value_parser = label_or_none)]
     label: Vec<Pairs>,
 }
 
@@ -126,7 +126,7 @@ fn label_or_none(text: &str) -> Result<Pairs, &'static str> {
 #[derive(clap::Args)]
 pub struct Filter {
     /// Only machines with this label; repeat this for more, and they must have each
-    #[arg(long, env = "ROOST_LABEL", value_name = "KEY=VALUE")]
+    #[arg(long, value_name = "KEY=VALUE")]
     label: Vec<String>,
     /// Only machines in this state
     #[arg(long, env = "ROOST_STATE")]
@@ -136,7 +136,7 @@ pub struct Filter {
     #[arg(long, env = "ROOST_HOST", value_name = "NAME")]
     host: Option<String>,
     /// Only the machines of this project
-    #[arg(long, env = "ROOST_PROJECT", value_name = "NAME")]
+    #[arg(long, value_name = "NAME")]
     project: Option<String>,
 }
 
@@ -155,7 +155,7 @@ pub struct Fork {
     #[arg(long, env = "ROOST_CHECKPOINT", value_name = "ID")]
     checkpoint: Option<Name>,
     /// Give it a new volume of this name, a copy of the other's as that is now. No data is copied
-    #[arg(long, env = "ROOST_VOLUME", value_name = "NAME", conflicts_with = "count")]
+    #[arg(long, value_name = "NAME", conflicts_with = "count")]
     volume: Option<Name>,
     #[command(flatten)]
     labels: Labels,

@@ -53,16 +53,16 @@ pub struct Settings {
     /// A DNS label
     name: Name,
     /// How many machines it may have, asleep or awake, or `none` for no limit
-    #[arg(long, env = "ROOST_MAX_MACHINES", value_name = "N", value_parser = quota)]
+    #[arg(long, value_name = "N", value_parser = quota)]
     max_machines: Option<Value>,
     /// How much memory they may have together, or `none`
-    #[arg(long, env = "ROOST_MAX_MEMORY_MIB", value_name = "N", value_parser = quota)]
+    #[arg(long, value_name = "N", value_parser = quota)]
     max_memory_mib: Option<Value>,
     /// How much it may store, or `none`
-    #[arg(long, env = "ROOST_MAX_STORED_MIB", value_name = "N", value_parser = quota)]
+    #[arg(long, value_name = "N", value_parser = quota)]
     max_stored_mib: Option<Value>,
     /// For how many seconds after its last request a guest may keep itself awake, or `none`
-    #[arg(long, env = "ROOST_MAX_KEEP_AWAKE_S", value_name = "N", value_parser = quota)]
+    #[arg(long, value_name = "N", value_parser = quota)]
     max_keep_awake_s: Option<Value>,
 }
 

@@ -26,7 +26,7 @@ pub struct Proxy {
     port: NonZero<u16>,
     /// Take any number of connections here, as in 127.0.0.1:5432. Whoever can connect needs no token
     /// [default: carry one, on standard input and output]
-    #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = roost_host::resolve)]
+    #[arg(long, value_name = "ADDR", value_parser = roost_host::resolve)]
     listen: Option<std::net::SocketAddr>,
 }
 

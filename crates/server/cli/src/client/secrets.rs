@@ -39,7 +39,7 @@ pub struct Described {
     #[arg(value_parser = name)]
     name: String,
     /// The only domains to which it may be sent; a new secret without them takes those of its first rules
-    #[arg(long, env = "ROOST_DOMAINS", value_name = "DOMAIN,…", value_delimiter = ',')]
+    #[arg(long, value_name = "DOMAIN,…", value_delimiter = ',')]
     domains: Option<Vec<String>>,
 }
 

@@ -23,7 +23,7 @@ pub struct Ssh {
     #[arg(value_name = "MACHINE", value_parser = login)]
     login: (Option<String>, Name),
     /// Who to log in as [default: the image's USER, or user, or root in an image with neither]
-    #[arg(long, short, env = "ROOST_USER")]
+    #[arg(long, short)]
     user: Option<String>,
     /// Give the command a terminal
     #[arg(long, short, env = "ROOST_TTY", value_parser = yes_or_no())]

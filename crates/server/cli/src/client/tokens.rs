@@ -18,10 +18,10 @@ pub enum Token {
         #[arg(required_unless_present = "project")]
         machines: Vec<Name>,
         /// In place of machines: a token that makes and uses all that this project has
-        #[arg(long, env = "ROOST_PROJECT", value_name = "NAME", conflicts_with = "machines")]
+        #[arg(long, value_name = "NAME", conflicts_with = "machines")]
         project: Option<Name>,
         /// How long it is good for [default: a day]
-        #[arg(long, env = "ROOST_EXPIRES_IN_S", value_name = "N")]
+        #[arg(long, value_name = "N")]
         expires_in_s: Option<u32>,
     },
     /// List the tokens

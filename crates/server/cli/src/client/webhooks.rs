@@ -22,7 +22,7 @@ pub enum Webhook {
         #[arg(value_name = "URL")]
         to: String,
         /// Only these types, such as machine.created,machine.deleted [default: all]
-        #[arg(long, env = "ROOST_TYPES", value_name = "TYPE", value_delimiter = ',')]
+        #[arg(long, value_name = "TYPE", value_delimiter = ',')]
         types: Vec<String>,
     },
     /// List the webhooks
@@ -41,7 +41,7 @@ pub enum Webhook {
         #[arg(value_name = "URL")]
         to: Option<String>,
         /// Only these types, or with no value all
-        #[arg(long, env = "ROOST_TYPES", value_name = "TYPE", value_delimiter = ',', num_args = 0..=1)]
+        #[arg(long, value_name = "TYPE", value_delimiter = ',', num_args = 0..=1)]
         types: Option<Vec<String>>,
         /// While this is false, its events are dropped
         #[arg(long, env = "ROOST_ENABLED", value_name = "BOOL", value_parser = yes_or_no())]

@@ -43,6 +43,44 @@ async fn bad_names_sizes_and_bodies_make_nothing() {
 }
 
 #[tokio::test]
+async fn every_call_names_a_parameter_or_a_field_that_it_does_not_know_and_does_nothing() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.make("vole").await;
+    let before = client.machines().await.unwrap();
+    let document: Value = client.call_json(&get("/openapi.json")).await.unwrap();
+    let paths = document["paths"].as_object().unwrap().iter().filter(|it| it.0.starts_with("/v1/"));
+    for (path, item) in paths {
+        let path = path.replace("{name}", "vole").replace("{id}", "one").replace("{pid}", "1");
+        for (method, call) in item.as_object().unwrap() {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            let with = |query: &str| Request::api(method.clone(), format!("{path}{query}"));
+            let mut slips = vec![(with("?slip=1"), "slip"), (with("?slip"), "slip")];
+            if call["requestBody"]["content"].get("application/octet-stream").is_none() {
+                slips.push((with("").json(&json!({"slip": null})), "slip"));
+                slips.push((with("").body("slip=1"), "body"));
+            }
+            let parameters = call["parameters"].as_array().into_iter().flatten();
+            for it in parameters.filter(|it| it["in"] == "query" && it["schema"]["items"].is_null())
+            {
+                let name = it["name"].as_str().unwrap();
+                slips.push((with(&format!("?{name}=1&{name}=1")), name));
+            }
+            for (slip, name) in slips {
+                let answer = client.send(&slip).await.unwrap();
+                let is_named = String::from_utf8_lossy(&answer.body).contains(name);
+                assert!(answer.status == 400 && is_named, "{slip:?}: {answer}");
+            }
+            assert_eq!(refusal(client.without_token().call(&with("?slip=1")).await), 401);
+        }
+    }
+    assert_eq!(client.machines().await.unwrap(), before);
+
+    client.call(&post("/v1/machines/vole/wake?").json(&json!({}))).await.unwrap();
+    client.call(&get("/sandboxes?slip=1")).await.unwrap();
+}
+
+#[tokio::test]
 async fn what_does_not_exist_is_a_404() {
     let lab = Lab::start(2).await;
     let path = |call: &str| format!("/v1/machines/nobody{call}");

@@ -43,7 +43,7 @@ async fn every_host_lists_machines_by_label_state_and_host_and_labels_outlive_th
     await_list(&lab, "label=job%3D1&label=a+b%3Dc%3Dd%26%C3%A9", &["a"]).await;
     await_list(&lab, "label=empty%3D", &["b"]).await;
     await_list(&lab, "label=job%3D1&label=job%3D2", &[]).await;
-    await_list(&lab, "label=&state=&host=", &["a", "b", "c", "d", "e"]).await;
+    await_list(&lab, "state=&host=", &["a", "b", "c", "d", "e"]).await;
 
     client.wake("d").await.unwrap();
     assert_eq!(listed(&client, "state=running").await, ["d"]);
@@ -98,7 +98,9 @@ async fn bad_labels_and_filters_change_nothing_and_a_repeat_gets_the_first_label
             assert_eq!(refusal(caller.call(&call).await), status, "{labels}");
         }
     }
-    for query in ["label=job", "label=%3D1", "state=up", "host=a+b", "state=asleep&state=paused"] {
+    for query in
+        ["label=", "label=job", "label=%3D1", "state=up", "host=a+b", "state=asleep&state=paused"]
+    {
         assert_eq!(refusal(client.call(&get(format!("/v1/machines?{query}"))).await), 400);
     }
     assert_eq!(listed(&client, "").await, ["a", "b"]);

@@ -72,7 +72,8 @@ async fn every_list_takes_or_refuses_any_cursor() {
     for list in lists.chain(e2bs) {
         for cursor in ["my_vol", "~", "%00", "%C3%A9", "a__", "../", &last, &longest, &too_long] {
             for client in [&tenant, &lab.client(0)] {
-                let call = get(format!("{list}?after={cursor}&nextToken={cursor}"));
+                let name = if list.starts_with("/v1/") { "after" } else { "nextToken" };
+                let call = get(format!("{list}?{name}={cursor}"));
                 let status = client.call(&call).await.err().map(|it| it.status().unwrap());
                 assert!(status < Some(500), "{list} after {cursor}: {status:?}");
             }

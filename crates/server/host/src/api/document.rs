@@ -29,7 +29,7 @@ const ERRORS: [(&str, &str); 3] = [
 struct Outline;
 
 /// What the routes declare, with what they have in common filled in.
-fn describe() -> Value {
+pub fn describe() -> Value {
     let mut document = json!(Outline::openapi().merge_from(super::routes().into_openapi()));
     let components = &mut document["components"];
     components["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});

@@ -17,7 +17,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use utoipa::IntoParams;
 
-use super::{Api, CallRoom, audit};
+use super::{Api, CallRoom, audit, undeclared};
 use crate::auth::Caller;
 use crate::body::gather;
 use crate::error::{error_response, starting};
@@ -28,6 +28,7 @@ const BEARER_HEADER: &str = "`Authorization: Bearer <token>`";
 const MAX_PAGE: usize = 1000;
 
 /// What a handler gives when it does not succeed.
+#[derive(Clone)]
 pub struct Refused(Error);
 
 /// A handler's result.
@@ -157,6 +158,7 @@ async fn admit(
         return Err(caller.refused(BEARER_HEADER).into());
     }
     api.calls.admit(&parts.extensions, &caller, project.as_ref())?;
+    undeclared::refuse(&mut parts.extensions).await?;
     if project.is_some() && is_list(parts).await {
         api.calls.lists.wait(&api.env, &parts.extensions, project, deadline, false).await?;
     }

@@ -46,32 +46,30 @@ struct Filters {
 }
 
 #[derive(ToSchema)]
-#[schema(pattern = r"^([^=]+=[\s\S]*)?$")]
+#[schema(pattern = r"^[^=]+=[\s\S]*$")]
 #[expect(dead_code, reason = "it is only a schema")]
 struct LabelFilter(String);
 
 /// The filter in a query, or None if it asks for two values of one label, and so matches nothing.
-/// A client that fills in `?label=&state=&host=` leaves blank what it has no value for.
 fn filter_in(query: &str) -> Reply<Option<Filter>> {
     let (mut filter, mut is_possible) = (Filter::default(), true);
     let parameters: Vec<(String, String)> = serde_urlencoded::from_str(query).map_err(bad)?;
-    for (name, value) in parameters.into_iter().filter(|(_, value)| !value.is_empty()) {
-        let is_repeated = match name.as_str() {
+    for (name, value) in parameters {
+        match name.as_str() {
+            // Clean-ups go by labels, so a blank one must not match every machine.
             "label" => {
                 let label = value.split_once('=').filter(|(key, _)| !key.is_empty());
                 let (key, value) = label.ok_or_else(|| bad("label must be `key=value`"))?;
                 let before = filter.labels.insert(key.into(), value.into());
                 is_possible &= before.is_none_or(|it| it == value);
-                false
             }
-            "state" => filter.state.replace(state_named(&value)?).is_some(),
-            "host" => filter.host.replace(value.parse()?).is_some(),
-            "project" => filter.project.replace(value.parse()?).is_some(),
-            "search" => !std::mem::replace(&mut filter.text, value).is_empty(),
-            _ => false,
-        };
-        if is_repeated {
-            return Err(bad(format!("{name} may be given only once")));
+            // A client that fills in `?state=&host=` leaves blank what it has no value for.
+            _ if value.is_empty() => {}
+            "state" => filter.state = Some(state_named(&value)?),
+            "host" => filter.host = Some(value.parse()?),
+            "project" => filter.project = Some(value.parse()?),
+            "search" => filter.text = value,
+            _ => {}
         }
     }
     Ok(is_possible.then_some(filter))

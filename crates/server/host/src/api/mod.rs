@@ -24,6 +24,7 @@ mod services;
 mod stamps;
 mod tokens;
 mod tunnels;
+mod undeclared;
 mod usage;
 mod volumes;
 mod webhooks;
@@ -190,6 +191,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
 /// Serves whatever is not for a machine's address.
 pub fn router(api: Arc<Api>) -> Router {
     Router::from(routes())
+        .route_layer(axum::middleware::map_request_with_state(api.clone(), undeclared::prepare))
         .merge(dashboard::routes())
         .merge(e2b::routes())
         .merge(mcp::routes())

@@ -17,13 +17,13 @@ pub struct Shell {
     /// The machine's name
     machine: Name,
     /// Who to run as [default: the image's USER, or user, or root in an image with neither]
-    #[arg(long, short, env = "ROOST_USER")]
+    #[arg(long, short)]
     user: Option<String>,
     /// Where to start [default: the image's WORKDIR, or the user's home]
-    #[arg(long, env = "ROOST_CWD", value_name = "DIR")]
+    #[arg(long, value_name = "DIR")]
     cwd: Option<String>,
     /// A variable to set; may be repeated
-    #[arg(long, short, env = "ROOST_ENV", value_name = "NAME=VALUE", value_parser = variable)]
+    #[arg(long, short, value_name = "NAME=VALUE", value_parser = variable)]
     env: Vec<(String, String)>,
 }
 
@@ -40,7 +40,7 @@ pub struct Exec {
     // is off because a machine that is awake holds its memory and uses CPU, for ever if the command
     // never exits. Turn it on for a build or a batch job that is left with --detach. See
     // journal/bugs/P01-left-asleep.md.
-    #[arg(long, env = "ROOST_KEEP_AWAKE", value_parser = yes_or_no())]
+    #[arg(long, value_parser = yes_or_no())]
     keep_awake: bool,
     /// Attach to a command that was started earlier, and get the output that was missed
     #[arg(long, env = "ROOST_ATTACH", value_name = "PID", conflicts_with_all = ["command", "detach"])]
@@ -49,7 +49,7 @@ pub struct Exec {
     #[arg(long, env = "ROOST_OFFSET", value_name = "BYTES", requires = "attach")]
     offset: Option<u64>,
     /// Carry on for the `exec` with this number, which it prints when a suspend ends it
-    #[arg(long, env = "ROOST_REPLACE", value_name = "CLIENT", requires = "attach")]
+    #[arg(long, value_name = "CLIENT", requires = "attach")]
     replace: Option<u64>,
     /// The program and its arguments
     #[arg(trailing_var_arg = true, required_unless_present = "attach")]

@@ -29,7 +29,7 @@ pub struct Copy {
     /// What it becomes, or a directory to put it in: MACHINE:PATH, or PATH here
     destination: String,
     /// Whose home a path in the machine starts from, and who owns what is made there
-    #[arg(long, short, env = "ROOST_USER")]
+    #[arg(long, short)]
     user: Option<String>,
 }
 

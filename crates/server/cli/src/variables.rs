@@ -1,0 +1,104 @@
+//! Which flags can also be set in the environment, as `ROOST_<FLAG>`.
+//!
+//! A variable outlives the command that it was set for. A host's `ROOST_LISTEN` must not open a port for
+//! `roost proxy`, nor a `ROOST_FORCE` that was meant for `rm` cut a reboot short. So a flag that says what
+//! one call is to do has a variable only if no other command has a flag that reads it.
+
+use clap::{Arg, ArgMatches, Command};
+
+fn variable_for(flag: &str) -> String {
+    format!("ROOST_{}", flag.to_uppercase().replace('-', "_"))
+}
+
+fn is_read_under(command: &Command, variable: &str) -> bool {
+    command.get_arguments().filter_map(Arg::get_env).any(|it| it == variable)
+        || command.get_subcommands().any(|it| is_read_under(it, variable))
+}
+
+/// The variables that are set, that no command reads, and that look as if they were meant for a flag of
+/// the command that was `given`. Each comes with that flag.
+pub fn unread<'a>(
+    tree: &'a Command,
+    mut given: &ArgMatches,
+    is_set: impl Fn(&str) -> bool,
+) -> Vec<(String, &'a str)> {
+    let mut command = tree;
+    while let Some((name, rest)) = given.subcommand() {
+        (command, given) = (command.find_subcommand(name).expect("it has been parsed"), rest);
+    }
+    let flags = command.get_arguments().filter_map(Arg::get_long);
+    // A package's build may well have ROOST_VERSION.
+    let flags = flags.filter(|flag| *flag != "version").map(|flag| (variable_for(flag), flag));
+    flags.filter(|(variable, _)| is_set(variable) && !is_read_under(tree, variable)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use clap::CommandFactory;
+
+    use super::*;
+    use crate::Cli;
+
+    /// Every flag of these has a variable. `doctor` checks a host's settings.
+    const SERVERS: [&str; 4] = ["roost host", "roost bucket", "roost dev", "roost doctor"];
+    /// These say which fleet is meant, how to reach it and how to print, and mean the same everywhere.
+    const SETTINGS: [&str; 17] = [
+        "url",
+        "ca-cert",
+        "retry-s",
+        "json",
+        "log",
+        "log-format",
+        "bucket",
+        "bucket-endpoint",
+        "max-format",
+        "accel",
+        "cpu-model",
+        "backup-endpoint",
+        "backup-region",
+        "mirror",
+        "downloads",
+        "username",
+        "registry",
+    ];
+
+    #[test]
+    fn no_flag_for_one_call_reads_a_variable_that_a_host_or_another_command_reads() {
+        Cli::command().debug_assert();
+        let mut readers = BTreeMap::<String, Vec<String>>::new();
+        let mut commands = vec![("roost".to_owned(), Cli::command())];
+        while let Some((path, command)) = commands.pop() {
+            for flag in command.get_arguments() {
+                let long = flag.get_long().unwrap_or_default();
+                if flag.get_env().is_some() || SERVERS.contains(&path.as_str()) {
+                    assert_eq!(
+                        flag.get_env(),
+                        Some(variable_for(long).as_ref()),
+                        "{path} --{long}"
+                    );
+                    readers.entry(long.to_owned()).or_default().push(path.clone());
+                }
+            }
+            let children = command.get_subcommands();
+            commands.extend(children.map(|it| (format!("{path} {}", it.get_name()), it.clone())));
+        }
+        readers.retain(|flag, paths| {
+            let has_client = paths.iter().any(|it| !SERVERS.contains(&it.as_str()));
+            paths.len() > 1 && has_client && !SETTINGS.contains(&flag.as_str())
+        });
+        assert!(readers.is_empty(), "take `env` from the clients' flags: {readers:#?}");
+    }
+
+    #[test]
+    fn a_variable_that_does_nothing_is_pointed_out_unless_it_is_another_commands() {
+        let unread = |words: &str| {
+            let given = Cli::command().get_matches_from(words.split(' '));
+            let is_set = |it: &str| ["ROOST_FORCE", "ROOST_LISTEN"].contains(&it);
+            Vec::from_iter(unread(&Cli::command(), &given, is_set).into_iter().map(|it| it.0))
+        };
+        assert_eq!(unread("roost rm vole"), ["ROOST_FORCE"]);
+        assert!(unread("roost proxy vole 80").is_empty() && unread("roost ls").is_empty());
+    }
+}
