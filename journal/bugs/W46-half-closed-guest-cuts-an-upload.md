@@ -48,4 +48,4 @@ The guess is gone, since nothing waits for the upload any more.
 
 `a_guest_that_has_ended_its_output_gets_an_upload_that_pauses` was an expected failure. `an_accepted_upload_may_pause_and_whatever_cuts_it_short_resets_both_sides` has the whole case, with a Linux guest.
 
-In HTTP/2 the client's stream is reset with `NO_ERROR`, since hyper has no way to name another reason once the response has ended. And a client that has sent all of its body is told nothing, as over plain TCP.
+HTTP/2 was left to [W1823](W1823-cut-upload-looks-complete-in-http-2.md). A client that has sent all of its body is told nothing, as over plain TCP.

@@ -101,7 +101,6 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | LM6 | After an upgrade of QEMU or of microcode, sleepers boot. Their memory is kept as a checkpoint. | Name a processor by default, and run the old QEMU beside the new. A try needs KVM or two QEMUs. |
 | LM7, K28 | A crash after a write to a volume costs the processes. Other ways to lose them are fixed (L623, L624, L627, L629) or open (L853). | Save memory with each write to a volume, at a great cost to each fsync. |
 | Part of LM30 | One tenant can use up a host's budget for unknown names. | Share out that budget. |
-| W46's rest | An upload that is cut after an early 2xx is reset with `NO_ERROR`. | Have hyper name another reason. |
 | W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |
 | P17's rest | An SDK that attaches twice gets output twice. | None is known, for W3's reason. |
 | LM19, S9, P19 | Deleted pages stay in packs that forks read, and in backups. | Rewrite shared packs. |

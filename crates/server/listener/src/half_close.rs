@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use super::cut_uploads::Acceptance;
 use super::kept_bodies::{BodyGuard, KeptBodies};
 use super::remainder::Remainder;
 use crate::body::{Body, is_open_ended, keep_until_end};
@@ -160,6 +161,11 @@ impl ClientBody {
     pub fn cut(&self) -> Option<CancellationToken> {
         self.guard.as_ref().map(|guard| guard.cut.clone())
     }
+
+    /// There is none in HTTP/1, where a cut after any 2xx resets the connection.
+    pub fn acceptance(&self) -> Option<Acceptance> {
+        self.guard.as_ref().map(|guard| guard.acceptance.clone())
+    }
 }
 
 impl http_body::Body for ClientBody {
@@ -170,19 +176,20 @@ impl http_body::Body for ClientBody {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Self { incoming, exchange, remainder, .. } = &mut *self;
+        let Self { incoming, exchange, remainder, guard, .. } = &mut *self;
         let incoming = incoming.as_mut().expect("it has not been dropped");
-        let Some(exchange) = exchange else { return Pin::new(incoming).poll_frame(context) };
+        let Some(exchange) = exchange else {
+            let frame = Pin::new(&mut *incoming).poll_frame(context);
+            if let Some(guard) = guard.as_ref().filter(|_| is_last(&frame, incoming)) {
+                guard.acceptance.note_end_of_body();
+            }
+            return frame;
+        };
         exchange.body_reader.register(context.waker());
         *exchange.reading.lock() = Reading::Asking;
         let waker = Waker::from(exchange.clone());
         let frame = Pin::new(&mut *incoming).poll_frame(&mut Context::from_waker(&waker));
-        let has_ended = match &frame {
-            Poll::Ready(Some(Ok(frame))) => frame.is_trailers() || incoming.is_end_stream(),
-            Poll::Ready(None) => true,
-            Poll::Ready(Some(Err(_))) | Poll::Pending => false,
-        };
-        remainder.take_if(|_| has_ended).inspect(|remainder| remainder.end());
+        remainder.take_if(|_| is_last(&frame, incoming)).inspect(|remainder| remainder.end());
         let mut reading = exchange.reading.lock();
         let waits = frame.is_pending() && *reading == Reading::Asking;
         *reading = if waits { Reading::Waiting } else { Reading::Busy };
@@ -199,6 +206,15 @@ impl http_body::Body for ClientBody {
 
     fn size_hint(&self) -> SizeHint {
         self.incoming.as_ref().map(Incoming::size_hint).unwrap_or_default()
+    }
+}
+
+/// Whether `body` has come to its proper end with `frame`.
+fn is_last(frame: &Poll<Option<hyper::Result<Frame<Bytes>>>>, body: &Incoming) -> bool {
+    match frame {
+        Poll::Ready(Some(Ok(frame))) => frame.is_trailers() || body.is_end_stream(),
+        Poll::Ready(None) => true,
+        Poll::Ready(Some(Err(_))) | Poll::Pending => false,
     }
 }
 

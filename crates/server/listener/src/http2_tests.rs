@@ -31,6 +31,7 @@ const KEPT: Duration = Duration::from_secs(1);
 /// `/soon` reads its body after a while, `/late` after a long time and `/never` not at all. The answer is the body's
 /// length, and that of `/quiet` takes a long time from its head to its end. `/early` is answered
 /// at once, and its body is kept unread for a while. That of `/kept` is kept for long, unless it is cut.
+/// `/accepted` is like `/early` but says that it is an upload, whose body `/accepted-unread` drops at once.
 async fn answer(request: Request<ClientBody>) -> Body {
     match request.uri().path() {
         "/late" => sleep(LONG).await,
@@ -39,6 +40,13 @@ async fn answer(request: Request<ClientBody>) -> Body {
         "/quiet" => return in_pieces(stream::once(sleep(LONG)).map(|()| "0".into())),
         "/early" => {
             tokio::spawn(sleep(KEPT).map(|()| drop(request)));
+            return whole("0");
+        }
+        "/accepted" | "/accepted-unread" => {
+            request.body().acceptance().unwrap().accept();
+            if request.uri().path() == "/accepted" {
+                tokio::spawn(sleep(KEPT).map(|()| drop(request)));
+            }
             return whole("0");
         }
         "/kept" => {
@@ -337,5 +345,30 @@ async fn a_client_that_reads_nothing_after_a_goaway_gets_one_that_follows_all_it
         let has = |bytes: &[u8]| before.windows(bytes.len()).any(|it| it == bytes);
         assert!(!has(&goaway[..9]) && has(&frame(0, 1, 1, b"0")));
         assert_eq!(has(&frame(0, 1, 3, b"0")), last_answered == 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_accepted_upload_that_is_cut_is_reset_with_an_error_and_a_refused_one_is_not() {
+    for accepted in ["/accepted", "/accepted-unread"] {
+        let (mut sender, connection) =
+            h2::client::handshake(connect(MAX_RECEIVED_BYTES)).await.unwrap();
+        tokio::spawn(connection);
+        let mut begin = |path: &str| {
+            let request = Request::post(format!("http://x{path}")).body(()).unwrap();
+            sender.send_request(request, false).unwrap()
+        };
+        let (neighbours_response, mut neighbours_body) = begin("/");
+        for (path, reason) in [
+            ("/early", h2::Reason::NO_ERROR),
+            (accepted, h2::Reason::INTERNAL_ERROR),
+            ("/early", h2::Reason::NO_ERROR),
+        ] {
+            let (_response, mut body) = begin(path);
+            assert_eq!(std::future::poll_fn(|cx| body.poll_reset(cx)).await.unwrap(), reason);
+        }
+        neighbours_body.send_data("abc".into(), true).unwrap();
+        let mut answer = neighbours_response.await.unwrap().into_body();
+        assert_eq!(answer.data().await.unwrap().unwrap(), "3");
     }
 }

@@ -10,6 +10,7 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::connection::Charge;
+use crate::cut_uploads::{Acceptance, IsAccepted};
 
 #[derive(Default)]
 pub struct KeptBodies {
@@ -17,6 +18,7 @@ pub struct KeptBodies {
     /// What the connection was charged when it ended. Any body keeps all of hyper's tables.
     last_charge: OnceLock<Charge>,
     cut: CancellationToken,
+    pub is_accepted: IsAccepted,
 }
 
 /// This lives as long as one body does.
@@ -24,12 +26,14 @@ pub struct BodyGuard {
     _counted: TaskTrackerToken,
     /// Whoever keeps the body after its response must drop it once this is cancelled.
     pub cut: CancellationToken,
+    pub acceptance: Acceptance,
 }
 
 impl KeptBodies {
     /// A body counts from its request on, since its stream may be reset just as it is answered.
     pub fn watch(&self) -> BodyGuard {
-        BodyGuard { _counted: self.guards.token(), cut: self.cut.clone() }
+        let acceptance = Acceptance::new(self.is_accepted.clone());
+        BodyGuard { _counted: self.guards.token(), cut: self.cut.clone(), acceptance }
     }
 
     pub fn count(&self) -> usize {

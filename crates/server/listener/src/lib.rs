@@ -5,12 +5,14 @@
 //! to its [`Connection`].
 //!
 //! This crate leans on behaviour that hyper does not document. `protocols` finds the end of a request
-//! with a false timer, `pings` and `goaway` write frames that are not hyper's, and `meter` and `header_table` estimate
-//! hyper's memory. So hyper and h2 are pinned. Add no more of this, and none in any other crate.
+//! with a false timer, `pings` and `goaway` write frames that are not hyper's, `cut_uploads` changes one byte of
+//! hyper's, and `meter` and `header_table` estimate hyper's memory. So hyper and h2 are pinned. Add no more of this,
+//! and none in any other crate.
 
 pub mod body;
 mod closing;
 mod connection;
+mod cut_uploads;
 mod goaway;
 mod half_close;
 mod header_table;
@@ -51,6 +53,7 @@ use self::closing::{Generation, Notices, dismiss_while_unhealthy};
 pub use self::connection::{
     Connection, Identity, PollClock, SEND_BUFFERS, guessing, request_bytes,
 };
+pub use self::cut_uploads::Acceptance;
 pub use self::half_close::ClientBody;
 use self::half_close::{Exchange, HalfClosable};
 use self::http1_turn::Http1Turn;

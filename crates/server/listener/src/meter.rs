@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::io::IoSlice;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use super::header_table::HeaderTable;
 use super::idle::Activity;
@@ -154,6 +155,25 @@ impl Meter {
         }
     }
 
+    /// Where, in what hyper is about to write, each `NO_ERROR` ends that may hide the cut of an accepted upload.
+    pub fn find_hidden_cuts(&mut self, slices: &[IoSlice]) -> Vec<usize> {
+        let Some(http2) = &mut self.http2 else { return Vec::new() };
+        if self.kept_bodies.is_accepted.swap(false, SeqCst) {
+            http2.last_accepted = http2.last_stream;
+        }
+        let (mut output, mut found, mut end) = (http2.output.clone(), Vec::new(), 0);
+        for mut bytes in slices.iter().map(|it| &**it).filter(|_| http2.last_accepted > 0) {
+            end += bytes.len();
+            while let Some(Frame { kind, stream, .. }) = output.next(&mut bytes) {
+                if kind == RST_STREAM && stream <= http2.last_accepted && bytes.starts_with(&[0; 4])
+                {
+                    found.push(end - bytes.len() + 3);
+                }
+            }
+        }
+        found
+    }
+
     /// The first `count` bytes of `slices` have been written.
     pub fn wrote(&mut self, slices: &[IoSlice], mut count: usize) {
         let Some(http2) = &mut self.http2 else { return };
@@ -186,6 +206,8 @@ struct Http2 {
     /// How many bytes of frames have been received.
     position: usize,
     last_stream: u32,
+    /// No later stream has had its upload accepted ahead of its end.
+    last_accepted: u32,
     has_multiplexed: bool,
     streams: HashMap<u32, Stream>,
     /// The sums over `streams` of their bytes, and of their frames of data.
@@ -399,7 +421,7 @@ impl Frame {
 }
 
 /// Finds the frames in one direction, however their bytes are divided.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Splitter {
     /// The header of the next frame, and then a `WINDOW_UPDATE`'s payload or the length of padding.
     start: [u8; FRAME_HEADER_BYTES + 4],

@@ -30,7 +30,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::idle::ClientState;
 use super::meter::Meter;
-use super::{goaway, pings};
+use super::{cut_uploads, goaway, pings};
 use crate::connection::AccountedBody;
 use crate::guessing::is_for_output;
 use crate::tuning::{
@@ -223,7 +223,7 @@ struct Stream<I> {
     io: I,
     meter: Meter,
     unread: Bytes,
-    /// What is left to write of a PING that is not hyper's, and of hyper's bytes that go with it.
+    /// What is left to write of a PING that is not hyper's, and of hyper's bytes that go with it or were changed.
     ping: BytesMut,
     /// hyper's latest bytes, while they may be those which a GOAWAY is to go with.
     kept_back: BytesMut,
@@ -315,13 +315,18 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for Stream<I> {
     ) -> Poll<io::Result<usize>> {
         self.progress.is_unflushed.store(true, Relaxed);
         ready!(self.poll_catch_up_unless_ending(context))?;
+        let cuts = self.meter.find_hidden_cuts(slices);
+        let copy_to = |buffer: &mut BytesMut| {
+            let start = buffer.len();
+            slices.iter().for_each(|slice| buffer.extend_from_slice(slice));
+            cuts.iter().for_each(|at| buffer[start + at] = cut_uploads::INTERNAL_ERROR);
+            buffer.len() - start
+        };
         let count = if self.progress.ending.has_begun.load(Relaxed) && !self.meter.has_multiplexed()
         {
-            slices.iter().for_each(|slice| self.kept_back.extend_from_slice(slice));
-            slices.iter().map(|slice| slice.len()).sum()
-        } else if self.meter.pings().is_some_and(|pings| pings.may_follow()) {
-            slices.iter().for_each(|slice| self.ping.extend_from_slice(slice));
-            slices.iter().map(|slice| slice.len()).sum()
+            copy_to(&mut self.kept_back)
+        } else if !cuts.is_empty() || self.meter.pings().is_some_and(|pings| pings.may_follow()) {
+            copy_to(&mut self.ping)
         } else {
             ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))?
         };

@@ -161,7 +161,7 @@ impl Ingress {
         let within = GATHER_TIMEOUT.min((deadline - self.env.now()) / 2);
         let has_token = credential != Credential::None;
         let upload = (framing != Framing::Length(0))
-            .then(|| Upload { cut: incoming.cut(), tasks: self.uploads.clone() });
+            .then(|| Upload::of(&incoming, &request.headers, &self.uploads));
         let received = request_body::receive(incoming, &self.tokens, within, has_token).await;
         let Received { mut content, room: _room, failure } =
             received.map_err(|broken| Code::BadRequest.because(broken))?;

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use http::HeaderMap;
+use http::header::CONTENT_TYPE;
 use http_body::Body;
 use http_body_util::BodyExt;
 use hyper::upgrade::{OnUpgrade, Upgraded};
@@ -32,6 +34,13 @@ static BUFFERED_BYTES: Semaphore = Semaphore::const_new(MAX_BUFFERED_BODY_BYTES)
 /// A body's length, if that is known before it is read.
 pub fn length(body: &impl Body) -> Option<u64> {
     if body.is_end_stream() { Some(0) } else { body.size_hint().exact() }
+}
+
+/// Whether a request is a streaming call of gRPC or Connect. Its server may end that while the client could
+/// still send, and gives the outcome at the end of a 200.
+pub fn is_rpc(headers: &HeaderMap) -> bool {
+    let kind = headers.get(CONTENT_TYPE).map_or(&[][..], |it| it.as_bytes());
+    kind.starts_with(b"application/grpc") || kind.starts_with(b"application/connect+")
 }
 
 /// A request's body, as it is taken in.

@@ -12,7 +12,7 @@ use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use roost_driver::panics::contain;
-use roost_listener::SEND_BUFFERS;
+use roost_listener::{Acceptance, ClientBody, SEND_BUFFERS};
 use roost_peer::{Broken, Content, ContentStream, Piece};
 use roost_types::{Code, Result};
 use tokio::io::AsyncWriteExt;
@@ -22,7 +22,7 @@ use tokio_util::task::TaskTracker;
 use super::forward::{GuestResponse, ResponseHead};
 use super::headers::{self, EPOCH, OWNER, SERVER_TIMING, WAKE};
 use super::in_flight::InFlightGuard;
-use super::request_body::Upgrade;
+use super::request_body::{Upgrade, is_rpc};
 use crate::body::{Body, boxed, whole};
 use crate::tuning::UPSTREAM_BYTES;
 
@@ -39,6 +39,8 @@ pub fn to_client(
     let read = contain(|| headers::read_response_head(&head.bytes)).ok().flatten();
     let (status, mut fields) = read.ok_or_else(unreadable)?;
     add_own_headers(&mut fields, &head, waited);
+    let upload = upload.filter(|_| status.is_success());
+    upload.iter().flat_map(|it| &it.acceptance).for_each(Acceptance::accept);
     let body = match (content, upgrade) {
         (content, Some(upgrade)) if status == StatusCode::SWITCHING_PROTOCOLS => {
             // Either end learns of a failure by the close that follows.
@@ -48,7 +50,7 @@ pub fn to_client(
         (Content::Whole(bytes), _) => whole(bytes),
         (Content::Stream(pieces), _) => {
             let mut pieces = guard.attach_to(pieces);
-            if let Some(upload) = upload.filter(|_| status.is_success()) {
+            if let Some(upload) = upload {
                 let stated = || fields.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
                 let left = if status == StatusCode::NO_CONTENT { Some(0) } else { stated() };
                 pieces = AheadOfUpload { pieces: Some(pieces), left, upload }.boxed();
@@ -76,9 +78,18 @@ pub fn add_own_headers(fields: &mut HeaderMap, head: &ResponseHead, waited: Dura
 /// A request's body, which goes on if a 2xx ends before it does.
 pub struct Upload {
     /// Ends it. In HTTP/2 its unread frames are in this host's memory, and count as its connection's.
-    pub cut: Option<CancellationToken>,
+    cut: Option<CancellationToken>,
+    /// Has a client of HTTP/2 told if it is cut.
+    acceptance: Option<Acceptance>,
     /// The tasks that keep such bodies going, which a host that exits waits for.
-    pub tasks: TaskTracker,
+    tasks: TaskTracker,
+}
+
+impl Upload {
+    pub fn of(body: &ClientBody, headers: &HeaderMap, tasks: &TaskTracker) -> Self {
+        let acceptance = body.acceptance().filter(|_| !is_rpc(headers));
+        Self { cut: body.cut(), acceptance, tasks: tasks.clone() }
+    }
 }
 
 /// A response that may end before its request's body does, or before it is confirmed. hyper drops a response as soon as it has
@@ -169,7 +180,11 @@ mod tests {
         for (has_cut, is_cut) in [(false, false), (true, false), (true, true)] {
             let (body, cut) = (Arc::new(()), CancellationToken::new());
             let (held, tasks) = (body.clone(), TaskTracker::new());
-            let upload = Upload { cut: has_cut.then(|| cut.clone()), tasks: tasks.clone() };
+            let upload = Upload {
+                cut: has_cut.then(|| cut.clone()),
+                acceptance: None,
+                tasks: tasks.clone(),
+            };
             let pieces = futures::stream::pending().inspect(move |_| drop(held.clone())).boxed();
             drop(AheadOfUpload { pieces: Some(pieces), left: Some(0), upload });
             tokio::time::sleep(Duration::from_millis(1)).await;

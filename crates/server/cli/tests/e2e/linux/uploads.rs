@@ -281,10 +281,22 @@ async fn an_accepted_upload_may_pause_and_whatever_cuts_it_short_resets_both_sid
 
     let first = send_half(&lab, &lab.client(0), "1.1").await;
     let second = send_half(&lab, &lab.client(1), "1.1").await;
+    let mut streams = Vec::new();
+    for client in lab.clients() {
+        let fields =
+            [(":path", "/"), (":authority", "vole.localhost"), ("content-length", "200000")];
+        let mut socket = send_post(&client, &fields, frame(DATA, 0, 1, b"x")).await;
+        while next_frame(&mut socket).await.0[3..5] != [DATA, END_STREAM] {}
+        streams.push(socket);
+    }
     succeeds(&mut lab.cli("suspend vole")).await;
+    for mut socket in streams {
+        let (header, code) = next_frame(&mut socket).await;
+        assert_eq!((header[3], code), (RST_STREAM, vec![0, 0, 0, 2]));
+    }
     for mut socket in [first, second] {
         let error = socket.read_u8().await.unwrap_err();
         assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
     }
-    assert_eq!(Vec::from_iter(take_stored(2).await.lines()), ["reset"; 2]);
+    assert_eq!(Vec::from_iter(take_stored(4).await.lines()), ["reset"; 4]);
 }
