@@ -27,7 +27,7 @@ TESTS_NEEDING=(
     'user_namespaces       test(/^linux::recipes::a_copy_from_the_context/)'
     'user_namespaces       test(/^linux::trouble::a_host_that_runs_short_of_memory/)'
     'user_namespaces       test(/^cache::by_default_a_cache_leaves/) | test(/^durability::a_(full_)?disk_/)'
-    'user_namespaces       test(/^full_bucket::/)'
+    'user_namespaces       test(/^full_bucket::/) | test(/^doctor::neither_it_nor_a_host/)'
     'user_namespaces       test(/^linux::(egress|headers|waiting|webhooks)::/)'
     'virtual_networks      test(/^linux::(egress|headers|waiting|webhooks)::/)'
     'virtual_networks      binary(partitions)'

@@ -6,11 +6,12 @@
 
 ## Cause
 
-Most requests are logged only at the level `debug`. A line for each by default would fill the 4,096 that `log-reader` allows, and push out errors.
+Most requests are logged only at the level `debug`. A line for each by default would have pushed out errors, until those got [room of their own](L1822-audit-lines-are-dropped-for-others.md).
 
 ## What was considered
 
-The promise was reworded, and then restored. It could be kept for a reader that keeps up, if errors had a queue of their own. That is untried.
+The promise was reworded, and then restored. It could now be kept for a reader that keeps up. But that costs each request a line on two hosts, and lets anybody fill a host's disk with
+requests that are refused. That cost has not been measured.
 
 ## Known issue
 

@@ -86,11 +86,17 @@ fn main() -> ExitCode {
 
 fn run(cli: Cli) -> anyhow::Result<()> {
     let is_server = matches!(cli.command, Command::Host(_) | Command::Bucket(_));
-    let _flusher = logs::start(&cli.logs, is_server)?;
-    match cli.command {
+    let flush_log = logs::start(&cli.logs, is_server)?;
+    let outcome = dispatch(cli.command, &flush_log);
+    flush_log();
+    outcome
+}
+
+fn dispatch(command: Command, flush_log: &dyn Fn()) -> anyhow::Result<()> {
+    match command {
         Command::Dev(args) => dev::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
-        Command::Host(args) => roost_host::run(args),
+        Command::Host(args) => roost_host::run(args, flush_log),
         Command::Doctor(args) => roost_host::doctor::run(args),
         Command::Fleet(command) => roost_host::fleet::run(command),
         Command::Fsck(args) => roost_fsck::run(args),

@@ -10,8 +10,8 @@ pub const PORT_TIMEOUT: Duration = Duration::from_secs(5);
 pub const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// How much of its log is shown for a process that did not become ready.
 pub const LOG_TAIL_LINES: usize = 20;
-/// How many of a server's log lines may wait to be written. Any more are dropped.
-pub const MAX_WAITING_LINES: usize = 4096;
+/// How many bytes of a server's audit lines may wait to be written, and how many of its errors.
+pub const MAX_WAITING_LOG_BYTES: usize = 16 << 20;
 
 // Calls on a fleet.
 
@@ -43,7 +43,8 @@ pub const MAX_RUNNING_IN_SUSPEND: Duration = Duration::from_secs(10);
 pub const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
 /// How long output may stay unread after a signal, before `roost exec` gives it up.
 pub const MAX_BLOCKED_AFTER_SIGNAL: Duration = Duration::from_secs(5);
-/// How long `roost exec` tries to tell the agent that it is leaving, and then to tell its user why.
+/// How long `roost exec` tries to tell the agent that it is leaving, and then to tell its user why. A server
+/// that is leaving waits as long for the reader of its log.
 pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
 
 // Sending input and files to a machine.

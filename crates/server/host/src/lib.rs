@@ -25,6 +25,7 @@ mod process;
 mod secrets;
 mod tuning;
 
+pub use api::AUDIT_TARGET;
 pub use commands::{doctor, fleet};
 pub use process::args::{Args, resolve, ride_out_s};
 pub use process::crash_monitor::main_if_crash_monitor;

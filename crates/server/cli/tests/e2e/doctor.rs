@@ -142,3 +142,34 @@ async fn it_names_the_permission_if_only_deletes_are_denied() {
         report.escape_ascii()
     );
 }
+
+/// The addresses exist only in a network namespace of each command's own, and nothing is sent.
+#[tokio::test]
+async fn neither_it_nor_a_host_accepts_plain_http_at_a_public_address_unless_told() {
+    let scratch = tempfile::tempdir().unwrap();
+    for (own, flags, is_refused) in [
+        ("11.0.0.1", "--listen 0.0.0.0:80", true),
+        ("11.0.0.1", "--listen 11.0.0.1:80", true),
+        ("2600::1", "--listen [::]:80", true),
+        ("11.0.0.1", "--listen 0.0.0.0:80 --encrypted-elsewhere", false),
+        ("11.0.0.1", "--listen 127.0.0.1:80", false),
+        ("10.0.0.1", "--listen 0.0.0.0:80", false),
+    ] {
+        let run = async |words: &str| {
+            let script = format!(
+                r#"set -f; ip link set lo up && ip address add {own} dev lo && exec "$0" {words} {flags}"#
+            );
+            let mut command = tokio::process::Command::new("unshare");
+            command.args(["--map-root-user", "--net", "sh", "-c", &script, ROOST]).env_clear();
+            command.env("PATH", std::env::var_os("PATH").unwrap()).current_dir(&scratch);
+            command.output().await.unwrap()
+        };
+        // A host that gets past this check stops at the next.
+        let host = run("host --name a --peer-listen 127.0.0.1:1 --bucket s3://b --cache c").await;
+        let complaint = String::from_utf8(host.stderr).unwrap();
+        let expected = if is_refused { own } else { "ROOST_CLUSTER_KEY is not set" };
+        assert!(!host.status.success() && complaint.contains(expected), "{flags}: {complaint}");
+        let report = String::from_utf8(run("doctor").await.stdout).unwrap();
+        assert_eq!(finding(&report, "HTTPS").0, if is_refused { "FAIL" } else { "ok" }, "{report}");
+    }
+}

@@ -23,6 +23,8 @@ use super::extract::bearer;
 use crate::auth::Caller;
 use crate::tuning::{AUDIT_LINE_BYTES, WAITING_AUDIT_BYTES};
 
+/// The target of these lines, by which they are collected and spared.
+pub const TARGET: &str = "roost::audit";
 /// The longest path that is written whole.
 const MAX_PATH_CHARS: usize = 512;
 /// The fields by which answers name what a call made. The first that is there counts.
@@ -86,7 +88,7 @@ pub async fn record(mut call: Request, next: Next) -> Response {
     let error = answer.headers().get("roost-error").cloned();
     let write = move |who: &str, project: Option<&Name>| {
         tracing::info!(
-            target: "roost::audit",
+            target: TARGET,
             request = request.map(tracing::field::display),
             who,
             project = project.map(Name::as_str),

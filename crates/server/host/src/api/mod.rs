@@ -43,6 +43,7 @@ use roost_types::{Code, Env};
 use tokio_util::sync::CancellationToken;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub use self::audit::TARGET as AUDIT_TARGET;
 pub use self::extract::ArrivedAt;
 pub use self::fleet::check_health;
 use self::gone_hosts::LastSeen;

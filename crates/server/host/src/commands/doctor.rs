@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::ensure;
+use clap::builder::BoolishValueParser;
 use roost_driver::ProbeDriver;
 use roost_fence::fleet::{FleetError, FleetRecord};
 use roost_fence::{Fence, FenceError};
@@ -26,6 +27,7 @@ use crate::process::args::{Args as HostArgs, Secrets, check_advertised, resolve}
 use crate::process::cluster_key::ClusterKey;
 use crate::process::descriptors::{max_client_connections, raise_descriptor_limit};
 use crate::process::liveness_thread::hasten_this_thread;
+use crate::process::plaintext;
 use crate::tuning::{BUCKET_STARTUP_TIMEOUT, EXPECTED_DESCRIPTORS, SLOW_WRITE, TIMED_WRITES};
 
 /// The flags of `roost doctor`: those of `roost host`, so one environment serves both.
@@ -44,6 +46,9 @@ pub struct Args {
     /// That certificate's private key
     #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// A balancer or a tunnel encrypts all that would reach it
+    #[arg(long, env = "ROOST_ENCRYPTED_ELSEWHERE", value_parser = BoolishValueParser::new())]
+    encrypted_elsewhere: bool,
     /// Where it would listen for other hosts
     #[arg(long, env = "ROOST_PEER_LISTEN", value_name = "ADDR", value_parser = resolve)]
     peer_listen: Option<SocketAddr>,
@@ -124,6 +129,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _taken = args.listen.map(roost_peer::socket::listen);
     if let Some((chain, key)) = args.tls_cert.zip(args.tls_key) {
         tell("HTTPS", certificate(chain, key));
+    } else if let Some(listen) = args.listen {
+        tell("HTTPS", without_certificate(listen, args.encrypted_elsewhere));
     }
     let peer = args.peer_listen.map(|listen| peer_port(listen, args.peer_advertise));
     tell("peer port", peer.unwrap_or_else(|| without("--peer-listen")));
@@ -244,6 +251,14 @@ fn certificate(chain: PathBuf, key: PathBuf) -> Finding {
         Err(error) => Broken
             .because(error)
             .fix("both must be PEM files that the host's user can read, and not only root"),
+    }
+}
+
+fn without_certificate(listen: SocketAddr, is_encrypted_elsewhere: bool) -> Finding {
+    match plaintext::check(listen) {
+        Ok(()) => Fine.because(format!("it is off, and {listen} has no public address")),
+        Err(_) if is_encrypted_elsewhere => Fine.because("it is off, and something else encrypts"),
+        Err(error) => Broken.because(error),
     }
 }
 

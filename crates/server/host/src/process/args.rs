@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
+use clap::builder::BoolishValueParser;
 use roost_types::tuning::{DEFAULT_RIDE_OUT, MAX_RIDE_OUT};
 use roost_types::{FleetFormat, HostName, Name, Zone};
 
@@ -49,6 +50,12 @@ pub struct Args {
     /// The PEM private key of --tls-cert
     #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     pub(crate) tls_key: Option<PathBuf>,
+    /// Serve plain HTTP at a public address, since a balancer or a tunnel encrypts all that reaches it
+    // Off by default. It lets a host with no certificate start on a public address; there is no gain in
+    // speed to measure. It is off because tokens would otherwise cross the internet in the clear. Turn it on
+    // if a firewall lets only such a balancer in. See journal/bugs/S1824-tokens-in-the-clear.md.
+    #[arg(long, env = "ROOST_ENCRYPTED_ELSEWHERE", value_parser = BoolishValueParser::new())]
+    pub(crate) encrypted_elsewhere: bool,
     /// The load balancers whose X-Forwarded-For, -Host and -Proto are passed on to guests
     // Empty by default. It lets a guest learn the address and the scheme of a client behind a balancer;
     // there is no gain in speed to measure. It is off because whoever is in these ranges can pose as any

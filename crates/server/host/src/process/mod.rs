@@ -13,6 +13,7 @@ mod in_place;
 mod join;
 pub(crate) mod liveness_thread;
 mod memory;
+pub mod plaintext;
 mod signals;
 mod supervisor;
 mod vault;
@@ -52,9 +53,13 @@ use crate::tuning::{
     DEFAULT_THREADS, LINUX_STARTS_PER_CORE, MAINTENANCE_INTERVAL, MAX_STARTS_AT_ONCE,
 };
 
-/// Runs a host until SIGTERM or SIGINT, or until another binary takes its place.
-pub fn run(args: Args) -> anyhow::Result<()> {
+/// Runs a host until SIGTERM or SIGINT, or until another binary takes its place. That would lose the lines
+/// which are waiting to be logged, so `flush_log` is called first.
+pub fn run(args: Args, flush_log: &dyn Fn()) -> anyhow::Result<()> {
     check_advertised(args.peer_listen, args.peer_advertise)?;
+    if args.tls_cert.is_none() && !args.encrypted_elsewhere {
+        plaintext::check(args.listen)?;
+    }
     let secrets = Secrets::from_environment()?;
     let inheritance = match args.restart_step {
         Some(Step::Check) => {
@@ -81,7 +86,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let served = roost_qemu::run_beside_parent(|| {
         runtime.block_on(serve(args, secrets, inheritance, aside, liveness))
     });
-    let outcome = served.and_then(|next| next.iter().try_for_each(Binary::run));
+    let outcome =
+        served.and_then(|next| next.iter().inspect(|_| flush_log()).try_for_each(Binary::run));
     runtime.shutdown_background();
     commits.into_iter().for_each(Runtime::shutdown_background);
     outcome

@@ -1,14 +1,15 @@
 //! Logs go to standard error, so that standard output holds only what a command was asked for.
 
+mod queue;
+
 use std::io::IsTerminal;
 
 use anyhow::{Context, ensure};
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-use crate::tuning::MAX_WAITING_LINES;
+use self::queue::Queue;
 
 const DEFAULT_FILTER: &str = "warn,roost=info";
 
@@ -33,11 +34,10 @@ enum Format {
     Json,
 }
 
-/// Installs the process's logger. Call it once, and drop what it returns to write the last lines.
+/// Installs the process's logger. Call it once, and call what it returns to write the last lines.
 ///
-/// Unless they go to a file, a server's lines are written by a thread of their own: a host that
-/// waited for whoever reads its log would lose its lease.
-pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>> {
+/// Unless they go to a file, a server's lines wait in a [`Queue`].
+pub fn start(args: &Args, is_server: bool) -> anyhow::Result<impl Fn() + use<>> {
     let filter = parse_filter(&args.filter)
         .with_context(|| format!("`{}` is not a log filter (--log, ROOST_LOG)", args.filter))?;
     // It warns of every file operation that a guest's QEMU tries and has no need of, and calls it
@@ -47,13 +47,9 @@ pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>
     // It warns of the answer to each PING that the listener writes past it.
     let filter = filter.add_directive("h2::proto::ping_pong=error".parse()?);
     let is_file = std::fs::metadata("/proc/self/fd/2").is_ok_and(|it| it.is_file());
-    let (writer, flusher) = if is_server && !is_file {
-        let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_WAITING_LINES);
-        let (writer, flusher) = queue.thread_name("log").finish(std::io::stderr());
-        (BoxMakeWriter::new(writer), Some(flusher))
-    } else {
-        (BoxMakeWriter::new(std::io::stderr), None)
-    };
+    let queue = (is_server && !is_file).then(|| Queue::start(std::io::stderr())).transpose()?;
+    let writer =
+        queue.clone().map_or_else(|| BoxMakeWriter::new(std::io::stderr), BoxMakeWriter::new);
     // Reporting a closed standard error on standard error would panic.
     let logger = tracing_subscriber::fmt().log_internal_errors(false);
     let logger = logger.with_env_filter(filter).with_writer(writer);
@@ -61,7 +57,7 @@ pub fn start(args: &Args, is_server: bool) -> anyhow::Result<Option<WorkerGuard>
         Format::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
         Format::Json => logger.json().flatten_event(true).init(),
     }
-    Ok(flusher)
+    Ok(move || queue.iter().for_each(Queue::flush))
 }
 
 /// The library takes any word that is no level for a module's name, and silences every module that a
