@@ -63,8 +63,16 @@ export function filesPanel(machine, check) {
     [rows.hidden, preview.hidden] = [true, true];
   }
 
-  async function reload() {
-    if (last.directory) await browse(last.directory, last.file);
+  /** Lists the open directory again, or the nearest one above it that is still there. */
+  async function reload(path = last.directory) {
+    if (!path) return;
+    const turn = turns + 1;
+    try {
+      await browse(path, last.file);
+    } catch (/** @type {any} */ error) {
+      if (!["not_found", "invalid_argument"].includes(error.code) || path === "/") throw error;
+      if (turn === turns) await reload(path.replace(/\/[^/]*$/, "") || "/");
+    }
   }
 
   /**

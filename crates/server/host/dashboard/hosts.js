@@ -74,7 +74,7 @@ function goneRow(host) {
   const since = `since ${new Date(host.last_seen_unix_ms).toLocaleTimeString("en-GB")}`;
   const dismiss = button("Dismiss", () => {
     sessionStorage.setItem(dismissal(host), "yes");
-    rearrange();
+    rearrange(byId("hosts"));
   });
   return element("tr", {}, cell(host.name), cell(state("gone")), cell(since), minorCell(""), cell(dismiss));
 }

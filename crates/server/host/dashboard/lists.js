@@ -2,7 +2,7 @@
 
 import { byId, call, element, read } from "./page.js";
 import { button, submitOnce } from "./presses.js";
-import { rearrange } from "./rows.js";
+import { MAX_EXTRA_ROWS, isSettled, rearrange } from "./rows.js";
 
 const PAGE_ROWS = 15;
 
@@ -14,35 +14,42 @@ export class Pages {
     /** The `after` of each page up to the one that is shown. */
     this.afters = [""];
     this.turn = 0;
-    this.previous = element("button", { className: "repeats" }, "Previous");
-    this.next = element("button", { className: "repeats" }, "Next");
+    /** The names or ids that the page last had. */
+    this.keys = /** @type {string[]} */ ([]);
+    this.previous = element("button", { className: "repeats", disabled: true }, "Previous");
+    this.next = element("button", { className: "repeats", disabled: true }, "Next");
     byId(`${kind}-pages`).append(this.previous, this.next);
   }
 
   /** @param {string[]} afters */
   turnTo(afters) {
     this.afters = afters;
-    rearrange();
-    dispatchEvent(new Event("acted"));
+    rearrange(byId(this.kind));
   }
 
   /**
+   * A page that is being shown grows, so that a new item pushes no other off its end.
    * @param {Record<string, string>} [filter]
    * @returns {Promise<any[] | undefined>} the page's items, unless a later reading has begun
    */
   async read(filter) {
-    const [turn, afters] = [++this.turn, this.afters];
-    const query = new URLSearchParams({ limit: String(PAGE_ROWS), after: afters.at(-1) ?? "", ...filter });
-    const page = await read(`/v1/${this.kind}?${query}`);
+    const [turn, afters, isShown] = [++this.turn, this.afters, isSettled(byId(this.kind))];
+    const before = isShown ? this.keys : [];
+    const limit = String(PAGE_ROWS + Math.min(before.length, MAX_EXTRA_ROWS));
+    const page = await read(`/v1/${this.kind}?${new URLSearchParams({ limit, after: afters.at(-1) ?? "", ...filter })}`);
     if (turn !== this.turn) return undefined;
-    if (afters.length > 1 && page[this.kind].length === 0 && page.next === null) {
+    /** @type {{name?: string, id: string}[]} */
+    const items = page[this.kind];
+    if (!isShown && afters.length > 1 && items.length === 0 && page.next === null) {
       this.afters = afters.slice(0, -1);
       return this.read(filter);
     }
+    const end = before.at(-1) ?? "";
+    this.keys = items.map((it) => it.name ?? it.id).filter((key, index) => index < PAGE_ROWS || key <= end);
+    const next = this.keys.length < items.length ? this.keys.at(-1) : page.next;
     Object.assign(this.previous, { disabled: afters.length === 1, onclick: () => this.turnTo(afters.slice(0, -1)) });
-    Object.assign(this.next, { disabled: page.next === null, onclick: () => this.turnTo([...afters, page.next]) });
-    byId(`${this.kind}-pages`).hidden = this.previous.disabled && this.next.disabled;
-    return page[this.kind];
+    Object.assign(this.next, { disabled: next === null, onclick: () => this.turnTo([...afters, next]) });
+    return items.slice(0, this.keys.length);
   }
 }
 
@@ -64,7 +71,6 @@ export function onSubmit(form, work) {
   submitOnce(form, async () => {
     await work(fieldsOf(form));
     form.reset();
-    rearrange();
   });
 }
 
@@ -75,7 +81,7 @@ export function onSubmit(form, work) {
 export const stamped = ({ name, stamp = "" }) => `${name}@${stamp}`;
 
 /** A button that deletes what its row shows. @param {string} path @param {string} label @param {string} question */
-export const removal = (path, label, question) => button(label, () => call("DELETE", path).then(rearrange), question);
+export const removal = (path, label, question) => button(label, () => call("DELETE", path), question);
 
 /** @param {string} name */
 export const machineLink = (name) => element("a", { href: `#/machines/${name}` }, name);

@@ -5,7 +5,7 @@ import { callOn, deleteDamaged, findAgain, lookAt, replaced } from "./identity.j
 import { onSubmit } from "./lists.js";
 import { byId, cell, count, element, figure, follow, patience, read, redraw, state } from "./page.js";
 import { act, button } from "./presses.js";
-import { rearrange, redrawRows } from "./rows.js";
+import { redrawRows } from "./rows.js";
 import { plainText } from "./screen.js";
 import { terminalPanel } from "./terminal.js";
 
@@ -56,9 +56,10 @@ class MachinePage {
     this.guest = element("div", { className: "wide column" }, section("", "Console", this.console));
     this.actions = this.buttons();
     const title = element("h2", { className: "title" }, `${name} `, this.state);
+    const head = element("thead", {}, element("tr", {}, element("th", {}, "id"), element("th", {})));
     const about = [
       section("", "Link", ...this.linkForm()),
-      section("", "Checkpoints", element("table", {}, this.checkpoints)),
+      section("", "Checkpoints", element("table", {}, head, this.checkpoints)),
       section("", "Settings", this.facts),
     ];
     byId("machines-view").replaceChildren(
@@ -181,7 +182,7 @@ class MachinePage {
       if (checkpoints.some((it) => it.id === id && it.created_unix_ms === created_unix_ms)) return work();
       throw new Error(`That checkpoint ${id} is gone. Nothing was done.`);
     };
-    const drop = () => callOn(this.machine(), "DELETE", `/checkpoints/${id}`).then(rearrange);
+    const drop = () => callOn(this.machine(), "DELETE", `/checkpoints/${id}`);
     const buttons = cell(
       button("Restore", ifSame(() => this.restore(id)), `Take ${this.name} back to ${id}?`),
       button("Fork", ifSame(() => this.fork(id))),

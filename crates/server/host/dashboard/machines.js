@@ -4,27 +4,34 @@ import { callOn } from "./identity.js";
 import { Pages, fieldsOf, machineLink, minorCell, onSubmit } from "./lists.js";
 import { byId, call, cell, element, read, state } from "./page.js";
 import { button } from "./presses.js";
-import { redrawRows } from "./rows.js";
+import { isSettled, redrawRows } from "./rows.js";
 
 /** @typedef {{name: string, project?: string, state: string, host: ?string, epoch: number, image: string}} Machine */
 
 const pages = new Pages("machines");
 const filters = byId("filters");
-/** The machine that has just been made, which leads the list until the user looks for another. */
-let made = "";
+/**
+ * The machines that have been made here, which are listed whatever the page and the filter, until the user asks for the list afresh.
+ * @type {Set<string>}
+ */
+const made = new Set();
 
 export async function showMachines() {
+  if (!isSettled(byId("machines"))) made.clear();
   const filter = fieldsOf(filters);
-  const first = made ? { search: made } : filter;
+  const isCurrent = () => JSON.stringify(filter) === JSON.stringify(fieldsOf(filters));
+  const searched = filter.search && pages.afters.length === 1 ? [filter] : [];
+  const named = [...searched, ...Array.from(made, (search) => ({ search }))];
   try {
-    const [exact, page] = await Promise.all([exactMatch(first), pages.read(filter)]);
-    if (!page || JSON.stringify(filter) !== JSON.stringify(fieldsOf(filters))) return;
-    const others = page.filter((machine) => machine.name !== first.search);
-    list([...exact, ...others], Object.keys(filter).length ? "No machine matches." : "There are no machines yet.");
+    const [page, ...exact] = await Promise.all([pages.read(filter), ...named.map(exactMatch)]);
+    if (!page || !isCurrent()) return;
+    const all = [...exact.splice(0, searched.length).flat(), ...page, ...exact.flat()];
+    const machines = new Map(all.map((machine) => [machine.name, machine]));
+    list([...machines.values()], Object.keys(filter).length ? "No machine matches." : "There are no machines yet.");
   } catch (/** @type {any} */ error) {
     // A filter may be half typed.
     if (error.status !== 400) throw error;
-    list([], error.message);
+    if (isCurrent()) list([], error.message);
   }
 }
 
@@ -34,7 +41,6 @@ export async function showMachines() {
  * @returns {Promise<Machine[]>}
  */
 async function exactMatch(filter) {
-  if (!filter.search || pages.afters.length > 1) return [];
   const name = filter.search;
   const justBefore = `${name.slice(0, -1)}${String.fromCharCode(name.charCodeAt(name.length - 1) - 1)}~`;
   const { machines } = await read(`/v1/machines?${new URLSearchParams({ ...filter, limit: "1", after: justBefore })}`);
@@ -60,12 +66,6 @@ function row({ name, state: word, host, epoch, image }) {
 filters.onsubmit = () => false;
 filters.oninput = () => {
   if (/[A-Z]/.test(filters.search.value)) filters.search.value = filters.search.value.toLowerCase();
-  made = "";
   pages.turnTo([""]);
 };
-onSubmit(byId("create"), async (fields) => {
-  const { name } = await call("POST", "/v1/machines", fields);
-  filters.reset();
-  [made, pages.afters] = [name, [""]];
-});
-addEventListener("hashchange", () => (made = ""));
+onSubmit(byId("create"), async (fields) => made.add((await call("POST", "/v1/machines", fields)).name));

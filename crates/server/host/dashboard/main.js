@@ -103,10 +103,9 @@ byId("notice").onclick = () => byId("notice").replaceChildren();
 addEventListener("acted", () => refresh([]));
 addEventListener("hashchange", ({ oldURL }) => {
   if (!mayLeaveMachine()) return history.replaceState(null, "", oldURL);
-  rearrange();
   leaveMachine();
   byId("notice").replaceChildren();
-  refresh([]);
+  rearrange(...document.querySelectorAll("tbody"));
 });
 
 for (;;) {

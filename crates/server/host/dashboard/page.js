@@ -41,10 +41,19 @@ export function redraw(parent, items, draw) {
 }
 
 /** How long a reading may take before the page says that its host is not answering. */
-const PATIENCE_MS = 3000;
+const PATIENCE_S = 3;
 
-/** A host that hangs leaves its connections open, so what the page keeps up to date is read with this. */
-export const patience = () => AbortSignal.timeout(PATIENCE_MS);
+/**
+ * A host that hangs leaves its connections open, so what the page keeps up to date is read with this.
+ * An open question stops the page, with answers waiting. So the seconds are counted singly, and that costs only one.
+ */
+export function patience() {
+  const controller = new AbortController();
+  /** @param {number} left */
+  const wait = (left) => (left ? setTimeout(wait, 1000, left - 1) : controller.abort(new DOMException("It is late.", "TimeoutError")));
+  wait(PATIENCE_S);
+  return controller.signal;
+}
 
 /** @type {(path: string) => Promise<any>} */
 export const read = (path) => request("GET", path, { signal: patience() }).then(resultOf);

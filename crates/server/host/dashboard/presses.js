@@ -7,33 +7,36 @@
 import { byId, element } from "./page.js";
 
 /**
- * The row on which the mouse last moved, and the button on which a pointer last went down.
- * @type {{row: ?Element, button: ?Element}}
+ * The row on which the pointer last moved, which is null if that was on none, and the button on which it last went down.
+ * A mouse that has not moved since the page was loaded is `"resting"`, and one whose wheel has turned may be on `"any"` row.
+ * @type {{row: Element | null | "resting" | "any", button: ?Element}}
  */
-const aim = { row: null, button: null };
+const aim = { row: "resting", button: null };
 
 /** @param {Event} event @param {string} selector */
 const around = ({ target }, selector) => (target instanceof Element ? target.closest(selector) : null);
 
-/** The user has moved the rows, and so expects another to be under the pointer. */
-export function expectMove() {
-  aim.row = null;
-}
+/** @param {Event} event */
+const rowOf = (event) => around(event, "tr[data-key]");
 
-addEventListener("pointermove", (event) => (aim.row = event.pointerType === "mouse" ? around(event, "tr[data-key]") : null));
-addEventListener("pointerdown", (event) => (aim.button = around(event, "button")));
-addEventListener("wheel", expectMove, { passive: true });
+addEventListener("pointermove", (event) => (aim.row = rowOf(event)));
+addEventListener("pointerover", (event) => aim.row === "resting" && (aim.row = rowOf(event) ?? "resting"));
+addEventListener("wheel", () => (aim.row = "any"), { passive: true });
+addEventListener("pointerdown", (event) => {
+  aim.button = around(event, "button");
+  if (event.pointerType !== "mouse" || typeof aim.row === "string") aim.row = rowOf(event);
+});
 
 /**
  * @param {MouseEvent} click one that a pointer has made
  * @returns {?string} null if it counts, and otherwise what to tell the user
  */
 function objectionTo(click) {
-  const [row, meant] = [around(click, "tr[data-key]"), aim.row];
+  const [row, meant] = [rowOf(click), aim.row];
   aim.row = row;
   if (click.detail > 1 && around(click, "button:not(.repeats)")) return "";
   // A whole table moves when something above it grows, such as a warning.
-  if (row && meant && row !== meant) return "The list has moved under the pointer. Nothing was done.";
+  if (row && row !== meant) return "The list has moved under the pointer. Nothing was done.";
   const hit = around(click, "button");
   return hit && hit !== aim.button ? "The button has changed under the pointer. Nothing was done." : null;
 }
@@ -91,12 +94,13 @@ async function actOnce(control, work) {
  * @type {(label: string, work: () => unknown, question?: string) => HTMLButtonElement}
  */
 export function button(label, work, question) {
-  const made = element("button", {}, label);
-  made.onclick = () => {
-    if (made.ariaBusy || made.closest("[aria-disabled]")) return;
-    if (!question || confirm(question)) actOnce(made, work);
+  // A redraw gives this handler to the button that is already on the page, so it must not name its own.
+  /** @param {{currentTarget: HTMLElement}} click */
+  const onclick = ({ currentTarget: pressed }) => {
+    if (pressed.ariaBusy || pressed.closest("[aria-disabled]")) return;
+    if (!question || confirm(question)) actOnce(pressed, work);
   };
-  return made;
+  return element("button", { onclick }, label);
 }
 
 /**

@@ -1,26 +1,30 @@
 // Tables whose rows change while somebody is about to click on one.
+//
+// A row keeps its place until the user asks for its table afresh. New rows go last, and those that have left are only struck out.
 
-import { expectMove, releaseFocus } from "./presses.js";
+import { element } from "./page.js";
+import { releaseFocus } from "./presses.js";
 
-/** A table that is under the pointer grows no longer than this. */
-const MAX_HELD_ROWS = 100;
+/** A table has no more rows than this beyond those that belong in it. */
+export const MAX_EXTRA_ROWS = 100;
 
 /**
- * The tables that have been drawn since the user last asked for a change.
+ * The tables that have been drawn since the user last asked for them.
  * @type {WeakSet<Element>}
  */
-let settled = new WeakSet();
-let usesMouse = false;
+const settled = new WeakSet();
 
-/** Lets each table put its rows in order once, even under the pointer, since the user expects a change. */
-export function rearrange() {
-  settled = new WeakSet();
-  expectMove();
+/** @param {Element} table */
+export const isSettled = (table) => settled.has(table);
+
+/** Has tables put in order, since the user has just asked for that. @param {...Element} tables */
+export function rearrange(...tables) {
+  tables.forEach((table) => settled.delete(table));
+  dispatchEvent(new Event("acted"));
 }
 
 /**
  * Gives a table a row for each item. A row stays the same element, so it keeps the focus and a click that has begun.
- * Under the pointer it also keeps its place: new rows go last, and those that have left are only struck out.
  * @template Item
  * @param {HTMLTableSectionElement} table
  * @param {Item[]} items
@@ -28,25 +32,34 @@ export function rearrange() {
  * @param {(item: Item) => HTMLTableRowElement} draw
  */
 export function redrawRows(table, items, keyOf, draw) {
-  const isHeld = usesMouse && settled.has(table) && table.matches(":hover");
-  const left = new Set(table.rows);
+  const left = new Map([...table.rows].map((row) => [row.dataset.key, row]));
   const rows = items.map((item) => {
     const [key, drawn] = [keyOf(item), draw(item)];
-    const row = [...left].find((it) => it.dataset.key === key);
+    const row = left.get(key);
     drawn.dataset.key = key;
     if (!row) return drawn;
-    left.delete(row);
+    left.delete(key);
     patch(row, drawn);
     return row;
   });
-  settled.add(table);
-  if (isHeld) {
+  if (settled.has(table)) {
     left.forEach((row) => row.setAttribute("aria-disabled", "true"));
-    table.append(...rows.filter((row) => !row.parentNode).slice(0, Math.max(MAX_HELD_ROWS - table.rows.length, 0)));
+    const room = Math.max(rows.length + MAX_EXTRA_ROWS - table.rows.length, 0);
+    table.append(...rows.filter((row) => !row.parentNode).slice(0, room));
   } else {
     left.forEach((row) => row.remove());
     rows.forEach((row, index) => row === table.rows[index] || table.insertBefore(row, table.rows[index] ?? null));
   }
+  settled.add(table);
+  const isInOrder = rows.length === table.rows.length && rows.every((row, index) => row === table.rows[index]);
+  refreshButtonOf(table).classList.toggle("unneeded", isInOrder);
+}
+
+/** It always takes up its room in the table's head, so that its coming moves nothing. @param {HTMLTableSectionElement} table */
+function refreshButtonOf(table) {
+  const corner = /** @type {Element} */ (table.parentElement?.querySelector("th:last-child"));
+  const title = "Put the rows in order, and remove those that have left";
+  return corner.firstElementChild ?? corner.appendChild(element("button", { title, onclick: () => rearrange(table) }, "Refresh"));
 }
 
 /** A button's `value` says what it is for, where its label and its row do not. @param {ChildNode} node */
@@ -75,5 +88,3 @@ function patch(shown, drawn) {
     shown.nodeValue = drawn.nodeValue;
   }
 }
-
-addEventListener("pointermove", (event) => (usesMouse = event.pointerType === "mouse"));

@@ -50,7 +50,7 @@ with sync_playwright() as playwright:
     expect(page.locator("#notice")).to_contain_text("not a valid name")
     page.get_by_label("New machine's name").fill("heron")
     press(page, "Create")
-    expect(machines.first).to_contain_text("heron")
+    expect(machines.last).to_contain_text("heron")
     expect(page.locator("#bytes svg")).to_be_visible()
     machines = machines.filter(has_text="heron")
     press(machines, "Wake")

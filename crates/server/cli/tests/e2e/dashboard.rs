@@ -44,6 +44,12 @@ async fn a_click_acts_on_the_machine_that_was_shown_or_on_none() {
 }
 
 #[tokio::test]
+async fn a_resting_mouse_keeps_its_row_a_redrawn_button_its_guard_and_a_question_is_no_outage() {
+    let lab = Lab::start(1).await;
+    assert!(browser(&lab, "dashboard_at_rest.py").status().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn a_volume_a_project_or_a_checkpoint_that_has_taken_a_shown_name_is_spared() {
     let lab = Lab::start(1).await;
     assert!(browser(&lab, "dashboard_namesakes.py").status().await.unwrap().success());

@@ -65,8 +65,13 @@ def rows_stay_under_the_pointer(tab):
     expect(owls).to_have_text("Wake")
     owls.focus()
     page.mouse.move(0, 0)
-    expect(page.locator("#machines a")).to_have_text(["ant", "bee", "newt", "owl", "pike", "wren"])
+    tab.api("POST", "machines/bee/wake")
+    expect(tab.row("machines", "bee")).to_contain_text("running")
+    expect(page.locator("#machines a")).to_have_text(["mole", "newt", "owl", "pike", "wren", "ant", "bee"])
     expect(owls).to_be_focused()
+    expect(tab.row("machines", "mole").get_by_role("button")).to_have_count(0)
+    tab.refresh("machines")
+    expect(page.locator("#machines a")).to_have_text(["ant", "bee", "newt", "owl", "pike", "wren"])
 
     # The whole table moves by one row.
     tab.row("machines", "pike").get_by_role("button").hover()

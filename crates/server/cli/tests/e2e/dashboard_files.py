@@ -64,6 +64,19 @@ with open_tab() as tab:
     expect(page.locator("[aria-busy]")).to_have_count(0)
     expect(preview).to_be_visible()
     expect(tab.row("files", "later")).to_have_count(0)
+
+    # The open directory is gone after a restore.
+    connect("Connect again")
+    run("mkdir -p new/newer", "nested")
+    page.get_by_label("Directory").fill("~/new/newer")
+    tab.press("Browse")
+    expect(page.locator("#files tr")).to_have_count(1)
+    with tab.question("Take vole back"):
+        tab.press("Restore")
+    expect(tab.row("files", "other/")).to_be_visible()
+    expect(page.locator("[aria-busy]")).to_have_count(0)
+    assert not page.evaluate("notices.some((it) => it.includes('No such file'))")
+
     tab.press("large")
     tab.expect_notice("too large")
     expect(preview).to_be_hidden()

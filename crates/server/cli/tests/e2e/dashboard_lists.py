@@ -70,7 +70,7 @@ def an_emptied_last_page_gives_way_to_the_one_before(tab):
     expect(tab.page.locator("#volumes tr")).to_have_text([re.compile("data-15")])
     with tab.question("data-15"):
         tab.press("Delete")
-    tab.page.mouse.move(0, 0)
+    tab.refresh("volumes")
     expect(tab.page.locator("#volumes tr")).to_have_count(15)
 
 

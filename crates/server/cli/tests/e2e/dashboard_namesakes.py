@@ -26,6 +26,7 @@ with open_tab() as tab:
         with tab.question(name, meanwhile=replace):
             tab.press(label)
         tab.expect_notice("is gone")
+        tab.refresh("checkpoints")
         tab.until("(row) => !row.isConnected", shown)
     assert len(tab.api("GET", "machines/wren/checkpoints")["checkpoints"]) == 1
     assert tab.api("GET", "machines/wren")["epoch"] == epoch

@@ -13,8 +13,8 @@ OVERFLOWING = """() => [...document.querySelectorAll("button, input, a")]
     .map((it) => it.outerHTML)"""
 
 
-def button(label):
-    return page.get_by_role("button", name=label, exact=True).first
+def button(label, within=None):
+    return (within or page).get_by_role("button", name=label, exact=True).first
 
 
 def go_to(view):
@@ -28,9 +28,9 @@ def sign_in(secret):
     expect(page.locator("main")).to_be_visible()
 
 
-def double_click(label, between):
+def double_click(label, between, within=None):
     """The first click's call is over before the second click."""
-    button(label).click()
+    button(label, within).click()
     between()
     page.mouse.down(click_count=2)
     page.mouse.up(click_count=2)
@@ -75,14 +75,15 @@ with sync_playwright() as playwright:
     button("Create").click()
     expect(page.locator("#volumes")).to_contain_text("data8none")
     button("Delete").click()
+    button("Refresh").click()
     expect(page.locator("#volumes tr")).to_have_count(0)
 
     go_to("Fleet")
     machines, title = page.locator("#machines tr"), page.locator("h2.title")
     posts.clear()
     page.get_by_label("New machine's name").fill("wren")
-    double_click("Create", lambda: expect(machines.first).to_have_text(re.compile("^wren")))
-    double_click("Wake", lambda: expect(machines.first).to_contain_text("Suspend"))
+    double_click("Create", lambda: expect(machines.last).to_have_text(re.compile("^wren")))
+    double_click("Wake", lambda: expect(machines.last).to_contain_text("Suspend"), machines.last)
     page.mouse.move(0, 0)
     page.get_by_label("Search names").fill("a1")
     expect(machines).to_have_count(11)

@@ -33,6 +33,9 @@ class Tab:
         expect(button).to_be_enabled()
         button.press("Enter")
 
+    def refresh(self, table):
+        self.page.locator(f"table:has(#{table})").get_by_role("button", name="Refresh").press("Enter")
+
     def follow(self, label):
         self.page.get_by_role("link", name=label, exact=True).press("Enter")
 
@@ -72,7 +75,7 @@ class Tab:
             shown.press("Enter")
         self.expect_notice("another has its name")
         self.api("GET", f"{kind}/{name}")
-        self.until("(button) => !button.isConnected", shown)
+        self.until("(button) => button.closest('[aria-disabled]') !== null", shown)
         with self.question(name):
             delete.press("Enter")
         expect(delete).to_have_count(0)
