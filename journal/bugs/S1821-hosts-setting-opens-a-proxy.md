@@ -16,14 +16,14 @@ Every flag of every command read `ROOST_<FLAG>`, and a test required that.
 
 ## Fix
 
-A flag that says what one call is to do has no variable if another command would read the same. Those that only one command reads are kept, and so are
+A flag that says what one call is to do reads `ROOST_<COMMAND>_<FLAG>` if another command has it too. To give it no variable would have broken `one-binary`. Those that only one command reads are kept, and so are
 the settings that name a fleet. A variable that no command reads any more gets a warning, since it may have been a limit such as `ROOST_DENY`.
 
 ## Tests
 
 `no_flag_for_one_call_reads_a_variable_that_a_host_or_another_command_reads` walks the whole tree of commands. It replaces
-`every_flag_can_be_set_in_the_environment`, and still requires that of the servers.
+`every_flag_can_be_set_in_the_environment`, and still requires a variable of every flag.
 
 ## Cost
 
-A script that set such a variable must give the flag. The changelog lists them.
+A script that set such a variable must rename it, or give the flag. The changelog lists them.

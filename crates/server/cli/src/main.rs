@@ -25,6 +25,13 @@ struct Cli {
     command: Command,
 }
 
+impl Cli {
+    /// Every command, with its flags and their variables.
+    fn tree() -> clap::Command {
+        variables::fill_in(Self::command(), "roost")
+    }
+}
+
 #[derive(Subcommand)]
 enum Command {
     /// Run a small fleet on this computer, until Ctrl-C
@@ -69,7 +76,7 @@ fn main() -> ExitCode {
     #[cfg(feature = "test-hooks")]
     roost_test_hooks::install();
 
-    let mut tree = Cli::command();
+    let mut tree = Cli::tree();
     let given = tree.get_matches_mut();
     let cli = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.format(&mut tree).exit());
     for (variable, flag) in variables::unread(&tree, &given, |it| std::env::var_os(it).is_some()) {
@@ -104,7 +111,7 @@ fn dispatch(command: Command, flush_log: &dyn Fn()) -> anyhow::Result<()> {
         Command::Import(args) => roost_backup::import(args),
         Command::Call(call) => client::run(call),
         Command::Completions { shell } => {
-            let mut command = Cli::command();
+            let mut command = Cli::tree();
             // The generator panics if it cannot write, as into a pipe that has been closed.
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut command, "roost", &mut script);

@@ -1,13 +1,29 @@
-//! Which flags can also be set in the environment, as `ROOST_<FLAG>`.
+//! Gives every flag a variable.
 //!
 //! A variable outlives the command that it was set for. A host's `ROOST_LISTEN` must not open a port for
 //! `roost proxy`, nor a `ROOST_FORCE` that was meant for `rm` cut a reboot short. So a flag that says what
-//! one call is to do has a variable only if no other command has a flag that reads it.
+//! one call is to do names `ROOST_<FLAG>` only if no other command does. A flag that names none gets
+//! `ROOST_<COMMAND>_<FLAG>` here.
 
 use clap::{Arg, ArgMatches, Command};
 
-fn variable_for(flag: &str) -> String {
-    format!("ROOST_{}", flag.to_uppercase().replace('-', "_"))
+fn variable_for(words: &str) -> String {
+    words.to_uppercase().replace(['-', ' '], "_")
+}
+
+/// Gives a variable to each flag that has none, in the command that `words` run and in those under it.
+pub fn fill_in(command: Command, words: &str) -> Command {
+    let fill = |flag: Arg| match flag.get_long().filter(|_| flag.get_env().is_none()) {
+        Some(long) => {
+            let variable: &str = variable_for(&format!("{words} {long}")).leak();
+            flag.env(variable)
+        }
+        None => flag,
+    };
+    command.mut_args(fill).mut_subcommands(|child| {
+        let words = format!("{words} {}", child.get_name());
+        fill_in(child, &words)
+    })
 }
 
 fn is_read_under(command: &Command, variable: &str) -> bool {
@@ -26,9 +42,9 @@ pub fn unread<'a>(
     while let Some((name, rest)) = given.subcommand() {
         (command, given) = (command.find_subcommand(name).expect("it has been parsed"), rest);
     }
-    let flags = command.get_arguments().filter_map(Arg::get_long);
-    // A package's build may well have ROOST_VERSION.
-    let flags = flags.filter(|flag| *flag != "version").map(|flag| (variable_for(flag), flag));
+    let flags =
+        command.get_arguments().filter(|it| it.get_env().is_some()).filter_map(Arg::get_long);
+    let flags = flags.map(|flag| (variable_for(&format!("roost {flag}")), flag));
     flags.filter(|(variable, _)| is_set(variable) && !is_read_under(tree, variable)).collect()
 }
 
@@ -36,12 +52,10 @@ pub fn unread<'a>(
 mod tests {
     use std::collections::BTreeMap;
 
-    use clap::CommandFactory;
-
     use super::*;
     use crate::Cli;
 
-    /// Every flag of these has a variable. `doctor` checks a host's settings.
+    /// Every flag of these is `ROOST_<FLAG>`. `doctor` checks a host's settings.
     const SERVERS: [&str; 4] = ["roost host", "roost bucket", "roost dev", "roost doctor"];
     /// These say which fleet is meant, how to reach it and how to print, and mean the same everywhere.
     const SETTINGS: [&str; 17] = [
@@ -66,37 +80,34 @@ mod tests {
 
     #[test]
     fn no_flag_for_one_call_reads_a_variable_that_a_host_or_another_command_reads() {
-        Cli::command().debug_assert();
+        Cli::tree().debug_assert();
         let mut readers = BTreeMap::<String, Vec<String>>::new();
-        let mut commands = vec![("roost".to_owned(), Cli::command())];
+        let mut commands = vec![("roost".to_owned(), Cli::tree())];
         while let Some((path, command)) = commands.pop() {
             for flag in command.get_arguments() {
-                let long = flag.get_long().unwrap_or_default();
-                if flag.get_env().is_some() || SERVERS.contains(&path.as_str()) {
-                    assert_eq!(
-                        flag.get_env(),
-                        Some(variable_for(long).as_ref()),
-                        "{path} --{long}"
-                    );
-                    readers.entry(long.to_owned()).or_default().push(path.clone());
+                let Some(long) = flag.get_long() else { continue };
+                let variable = flag.get_env().unwrap().to_str().unwrap();
+                let is_own = variable == variable_for(&format!("{path} {long}"));
+                let is_plain = variable == variable_for(&format!("roost {long}"));
+                assert!(is_plain || is_own && !SERVERS.contains(&&*path), "{path} --{long}");
+                if !(is_plain && SETTINGS.contains(&long)) {
+                    readers.entry(variable.to_owned()).or_default().push(path.clone());
                 }
             }
             let children = command.get_subcommands();
             commands.extend(children.map(|it| (format!("{path} {}", it.get_name()), it.clone())));
         }
-        readers.retain(|flag, paths| {
-            let has_client = paths.iter().any(|it| !SERVERS.contains(&it.as_str()));
-            paths.len() > 1 && has_client && !SETTINGS.contains(&flag.as_str())
-        });
+        readers
+            .retain(|_, paths| paths.len() > 1 && paths.iter().any(|it| !SERVERS.contains(&&**it)));
         assert!(readers.is_empty(), "take `env` from the clients' flags: {readers:#?}");
     }
 
     #[test]
     fn a_variable_that_does_nothing_is_pointed_out_unless_it_is_another_commands() {
         let unread = |words: &str| {
-            let given = Cli::command().get_matches_from(words.split(' '));
+            let given = Cli::tree().get_matches_from(words.split(' '));
             let is_set = |it: &str| ["ROOST_FORCE", "ROOST_LISTEN"].contains(&it);
-            Vec::from_iter(unread(&Cli::command(), &given, is_set).into_iter().map(|it| it.0))
+            Vec::from_iter(unread(&Cli::tree(), &given, is_set).into_iter().map(|it| it.0))
         };
         assert_eq!(unread("roost rm vole"), ["ROOST_FORCE"]);
         assert!(unread("roost proxy vole 80").is_empty() && unread("roost ls").is_empty());

@@ -83,9 +83,9 @@ impl Lab {
     /// Creates a machine of the image `base`, which sleeps only when told unless `flags` say
     /// otherwise.
     pub async fn create_linux(&self, name: &str, flags: &str) {
-        let idle = if flags.contains("--idle-timeout-ms") { "" } else { "--idle-timeout-ms 0" };
-        let mut command = self.cli(&format!("create {name} {idle} {flags}"));
-        succeeds(command.env("ROOST_IMAGE", "base")).await;
+        let mut command = self.cli(&format!("create {name} {flags}"));
+        command.env("ROOST_IMAGE", "base").env("ROOST_CREATE_IDLE_TIMEOUT_MS", "0");
+        succeeds(&mut command).await;
     }
 
     /// Runs a script that must succeed in a machine, and gives what it printed, trimmed.
