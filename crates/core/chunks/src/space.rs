@@ -337,6 +337,7 @@ impl Space {
     }
 
     /// Brings the working set, and its part of the map, into the cache.
+    #[roost_types::boxed]
     pub async fn prefetch(&self) -> Result<(), ReadError> {
         self.0.chunks.0.cache.reset_if_lost();
         // A working set that has been set meanwhile is newer than the stored one.

@@ -58,6 +58,7 @@ impl Link<'_> {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Collects a `parent` that a fork needs less of, if it has been deleted, and then all those that it
     /// needs less of in turn.

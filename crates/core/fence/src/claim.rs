@@ -27,6 +27,7 @@ impl From<Contended> for roost_types::Error {
     }
 }
 
+#[roost_types::boxed]
 impl Log {
     /// Repeats `attempt` for as long as it is fenced, up to a limit.
     ///

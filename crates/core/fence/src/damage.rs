@@ -51,6 +51,7 @@ impl FenceError {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Counts an unreadable object, and warns of it unless that was done lately.
     pub(crate) fn warn_of(&self, key: &str, why: impl std::fmt::Display) {
@@ -157,6 +158,7 @@ impl Remains {
     }
 }
 
+#[roost_types::boxed]
 impl Log {
     /// The error for a log that lacks entries, which is also counted and warned of.
     pub fn incomplete(&self, evidence: String) -> FenceError {

@@ -78,6 +78,7 @@ pub fn id_in(hex: &str) -> Option<u64> {
     u64::from_str_radix(id, 16).ok().map(u64::swap_bytes)
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The fleet's data keys, of which there may be none yet.
     pub async fn read_keys(&self, class: Class) -> Result<(WrappedKeys, Option<ETag>), FenceError> {

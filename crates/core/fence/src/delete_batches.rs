@@ -44,6 +44,7 @@ impl DeleteBatches {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Deletes `keys` in the background, and returns once they are gone.
     pub(crate) async fn delete_keys(&self, keys: Vec<String>) -> Result<(), StoreError> {

@@ -40,6 +40,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     json::encode_at_depth(&Versioned::V1(value), 2)
 }
 
+#[roost_types::boxed]
 impl Fence {
     pub(crate) async fn read_document<T: DeserializeOwned>(
         &self,

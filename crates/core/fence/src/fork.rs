@@ -89,6 +89,7 @@ pub(crate) fn parse_share(key: &str, kind: Kind) -> Option<(LogName, Position)> 
     key.starts_with(&pins_prefix(&parent, share)).then_some((parent, share))
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Pins `origin` for a `child` that is about to be born. False if the share has closed.
     pub async fn pin(

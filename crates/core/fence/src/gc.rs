@@ -147,6 +147,7 @@ impl Collections {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Collects a `parent` that a fork has let go of, if it has been deleted, and returns what that
     /// lets go of in turn. It does not wait for the deletes, or a long chain would take minutes.
@@ -239,6 +240,7 @@ impl Fence {
         self.collect(intent, tail, None).await
     }
 
+    #[roost_types::boxed]
     async fn collect(
         &self,
         intent: &Intent,

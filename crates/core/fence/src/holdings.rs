@@ -121,6 +121,7 @@ fn key(holder: IncarnationId) -> String {
     format!("{PREFIX}{holder}")
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The list of `holder`, if it has one.
     pub async fn read_holdings(

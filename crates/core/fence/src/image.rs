@@ -116,6 +116,7 @@ pub enum NotBegun {
     ParentGone,
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Claims a name for a new image, unless a ready image has it. An unfinished one is deleted,
     /// which fences its builder out.

@@ -101,6 +101,7 @@ pub enum BirthOutcome {
     Over(Tail),
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Writes the intent record that must exist before a birth is attempted.
     ///

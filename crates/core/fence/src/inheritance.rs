@@ -99,6 +99,7 @@ pub(crate) fn is_inherited(pack: &PackId, log: &LogName, birth: Birth) -> bool {
     pack.log.kind == log.kind && !birth.owns(log, pack)
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Lists in the pin of a living fork its [`Machine::inherited_packs`], as of any record that has
     /// been committed. Returns whether the pin now asks for less than it did.

@@ -37,6 +37,7 @@ pub(crate) const MAY_FENCE_TAG: u64 = 1;
 /// The side tag, at a machine's birth, of its closing mark.
 pub(crate) const CLOSING_TAG: u64 = 2;
 
+#[roost_types::boxed]
 impl Log {
     /// Every entry and side pack at `from` or later, in order. If the log is being written, its
     /// last entries may be missing.
@@ -85,6 +86,7 @@ impl Log {
             == Some(position))
     }
 
+    #[roost_types::boxed]
     async fn list(
         &self,
         from: Position,

@@ -62,6 +62,7 @@ impl Fence {
     }
 }
 
+#[roost_types::boxed]
 impl Log {
     /// Whose log it is.
     pub fn name(&self) -> &LogName {
@@ -191,6 +192,7 @@ impl Log {
         }
     }
 
+    #[roost_types::boxed]
     async fn read_suffix(
         &self,
         position: Position,
@@ -392,6 +394,7 @@ pub struct Writer {
     share_mark: Option<PackId>,
 }
 
+#[roost_types::boxed]
 impl Writer {
     /// The log.
     pub fn log(&self) -> &Log {

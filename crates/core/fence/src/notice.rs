@@ -42,6 +42,7 @@ impl RecentIntents {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Changes `notice`.
     pub async fn post(&self, notice: Notice) -> Result<(), StoreError> {

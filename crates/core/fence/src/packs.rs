@@ -8,6 +8,7 @@ use crate::Fence;
 use crate::entry::{self, Suffix};
 use crate::tuning::FIRST_PACK_READ_BYTES;
 
+#[roost_types::boxed]
 impl Fence {
     /// The chunks of a pack, unless it is gone. If it is an entry, its record is left off.
     pub async fn read_pack(

@@ -106,6 +106,7 @@ pub struct Reservation {
     pub until_unix_ms: u64,
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The record of the project `name`, if there has ever been one.
     pub async fn read_project(

@@ -46,6 +46,7 @@ impl StalledImports {
     }
 }
 
+#[roost_types::boxed]
 impl Log {
     /// Deletes what an import has uploaded to the position of `entry`, if that is a tombstone which
     /// took the place of a birth. No life can have those `objects` then.

@@ -73,6 +73,7 @@ pub fn key_of(project: Option<&Name>, name: &str) -> String {
     folder(project) + &name.to_ascii_lowercase()
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The secret whose record is at `key`, if there is one.
     pub async fn read_secret(&self, key: &str, class: Class) -> Result<Option<Secret>, FenceError> {

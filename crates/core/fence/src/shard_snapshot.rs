@@ -53,6 +53,7 @@ fn key(shard: Shard) -> String {
     format!("{PREFIX}{:02x}", shard.0)
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// What was last saved for `shard`. One that is missing or cannot be understood is empty.
     pub async fn shard_snapshot(&self, shard: Shard) -> Result<ShardSnapshot, FenceError> {

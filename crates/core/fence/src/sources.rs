@@ -128,6 +128,7 @@ impl Sources {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The record of `project`, and its version. It is empty if there has never been one.
     pub async fn read_sources(

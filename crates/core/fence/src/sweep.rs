@@ -62,6 +62,7 @@ impl Sweeps {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Sweeps the life that began at `life` a few times over the next minutes.
     pub fn sweep_later(&self, life: Intent) {

@@ -93,6 +93,7 @@ impl SeenEnds {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Proof that the lease of `incarnation` has ended, if it has. The lease is read unless this
     /// host has seen its end before, so a dead host's thousand machines share one read.
@@ -141,6 +142,7 @@ impl Fence {
     }
 }
 
+#[roost_types::boxed]
 impl Log {
     /// Like [`Log::tail`], but in one round trip and not four if the log ends with the release that
     /// `row` tells of. No row is made of a doomed claim, so that entry needs no confirming.

@@ -78,6 +78,7 @@ impl Tallies {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The tallies of `project`, or of the operator, if there have ever been any.
     pub async fn read_tallies(

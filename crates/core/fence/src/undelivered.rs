@@ -32,6 +32,7 @@ pub struct Owed {
     pub by_webhook: BTreeMap<Name, Vec<u32>>,
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Leaves events under a new `id`. After any error they may have landed.
     pub async fn leave_undelivered(&self, id: u64, left: &Undelivered) -> Result<(), StoreError> {

@@ -106,6 +106,7 @@ fn key(prefix: &str, host: &HostName) -> String {
     format!("{prefix}{host}{SUFFIX}")
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The record of `host` or its copy, whichever `prefix` says.
     pub async fn read_usage_under(

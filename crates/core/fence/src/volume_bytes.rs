@@ -20,6 +20,7 @@ use crate::{Fence, FenceError};
 #[derive(Default)]
 pub(crate) struct VolumeEnds(Mutex<BTreeMap<LogName, (Position, bool)>>);
 
+#[roost_types::boxed]
 impl Fence {
     /// What the volumes that `project` has now take up.
     pub async fn bytes_of_volumes(&self, project: &Name) -> Result<u64, FenceError> {

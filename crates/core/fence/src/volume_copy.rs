@@ -57,6 +57,7 @@ impl Fence {
     }
 }
 
+#[roost_types::boxed]
 impl Log {
     /// Begins a provisional volume for `fork` after `last`, where nothing lives. False if the share of
     /// `copy` has closed.

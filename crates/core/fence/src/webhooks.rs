@@ -61,6 +61,7 @@ pub fn project_of(prefix: &str, key: &str) -> Option<Option<Name>> {
     (name != OPERATOR).then(|| name.parse()).transpose().ok()
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// The webhooks of `project`, or of the operator, if there has ever been one.
     pub async fn read_webhooks(

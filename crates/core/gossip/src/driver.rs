@@ -272,6 +272,7 @@ impl Copying {
 
     /// Fetches page after page, and says whether it got to the end. Each page is merged off the serving
     /// threads, while the peer builds the next.
+    #[roost_types::boxed]
     async fn rows_from(&self, peer: SocketAddr) -> bool {
         let driver = &self.0;
         driver.meters.copies.increment(1);

@@ -82,6 +82,7 @@ pub(crate) async fn call_on(
 }
 
 /// Carries out a call on this host.
+#[roost_types::boxed]
 pub(crate) async fn execute(
     local: &Arc<LocalIncarnation>,
     call: Call,

@@ -91,6 +91,7 @@ impl Replica {
     }
 
     /// Like [`Replica::read`], within this host's budget for lookups.
+    #[roost_types::boxed]
     pub async fn look_up(&self, log: &LogName, deadline: Instant) -> Result<Record> {
         self.budgets.spend_host_lookup(self.env.now())?;
         metrics::counter!("roost_lookups_total").increment(1);
@@ -98,6 +99,7 @@ impl Replica {
     }
 
     /// Reads what lives at `log` from the bucket, and brings the replica up to it.
+    #[roost_types::boxed]
     pub async fn read(&self, log: &LogName, deadline: Instant) -> Result<Record> {
         let (known, log) = (self.gossip.get(log), self.fence.log(log.clone()));
         let hint = known.as_ref().map(|row| row.stamp).unwrap_or_default();

@@ -52,6 +52,7 @@ pub struct Bucket {
 
 type Attempt<'a, T> = BoxFuture<'a, Result<T, StoreError>>;
 
+#[roost_types::boxed]
 impl Bucket {
     /// A bucket reached through `backend`. It works for as long as `env`'s scope lasts.
     pub fn new(env: Env, backend: Arc<dyn Backend>) -> Self {
@@ -254,6 +255,7 @@ impl Bucket {
     }
 
     /// One page, and when the attempt that got it was sent.
+    #[roost_types::boxed]
     async fn list_page(
         &self,
         prefix: &str,

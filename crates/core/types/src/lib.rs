@@ -37,6 +37,7 @@ pub use packed_map::PackedMap;
 pub use platform::{Conflict, Platform};
 pub use profile::{OnTimeout, Pairs, Profile, Purpose, ServiceCounts, Sketch};
 pub use rate_limit::{Rate, RateLimit};
+pub use roost_boxed::boxed;
 pub use row::{MachineRow, Row, Value};
 #[cfg(feature = "test-hooks")]
 pub use runtime::REMOVED_SAFEGUARDS;

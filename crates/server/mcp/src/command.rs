@@ -190,6 +190,7 @@ impl<'a> Command<'a> {
         }
     }
 
+    #[roost_types::boxed]
     async fn follow(
         &self,
         mut events: Envelopes<Incoming>,

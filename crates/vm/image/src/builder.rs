@@ -297,6 +297,7 @@ impl Builder {
         Draft::new(&self.shop.chunks, log, position, CLASS).keep_trying()
     }
 
+    #[roost_types::boxed]
     async fn append(&mut self, draft: Draft) -> anyhow::Result<()> {
         let ((pack, staged), epoch) = (draft.finish().await?, self.writer.last().epoch);
         let state = State::Image(Box::new(self.image.clone()));

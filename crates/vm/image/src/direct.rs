@@ -181,6 +181,7 @@ impl Direct {
     }
 
     /// Builds as a host would, so that the hosts clear up if this command dies.
+    #[roost_types::boxed]
     async fn replace(&self, shop: &Arc<Workshop>, scratch: &Path) -> anyhow::Result<()> {
         let titles = vec![Title::from(&self.name)];
         let order = Order { titles, replaces: true, sizes: self.sizes(), ..Order::default() };
@@ -198,6 +199,7 @@ impl Direct {
         }
     }
 
+    #[roost_types::boxed]
     async fn fill(
         &self,
         shop: &Workshop,

@@ -123,6 +123,7 @@ impl Workshop {
     }
 
     /// Deletes the image that has `name` before `deadline`, and says whether any had.
+    #[roost_types::boxed]
     pub(crate) async fn delete_by(&self, name: &Name, deadline: Instant) -> Result<bool> {
         if let Some(node) = &self.node {
             return match node.for_call(deadline).delete_image(name).await {

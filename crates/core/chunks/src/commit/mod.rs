@@ -77,6 +77,7 @@ impl Draft {
 
     /// Adds a space, once. Add the one that changes most first: a space knows how much of a shared
     /// pack lies before its own part, and moves out when that is much.
+    #[roost_types::boxed]
     pub async fn add(&mut self, frozen: &Frozen) -> Result<Added, DraftError> {
         let earlier = self.advances.iter().flat_map(|it| it.manifest.0.packs.values());
         let shared = earlier.map(|pack| &pack.id).collect();

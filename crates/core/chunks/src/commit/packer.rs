@@ -48,6 +48,7 @@ impl<'a> Packer<'a> {
     }
 
     /// Stores a chunk, with one reference to it.
+    #[roost_types::boxed]
     pub async fn push(&mut self, hash: Hash, bytes: &Page) -> Result<Chunk, DraftError> {
         if (self.max_for_link..self.capacity).contains(&self.batch.pages.len()) {
             self.max_for_link += self.writer.chunks_short_of_test(&mut self.batch).await;

@@ -57,6 +57,7 @@ struct HotPage {
 }
 
 /// Writes one space's part of a commit. The commit's earlier spaces refer to the `shared` packs.
+#[roost_types::boxed]
 pub(super) async fn prepare(
     writer: &mut PackWriter,
     frozen: &Frozen,

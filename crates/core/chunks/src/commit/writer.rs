@@ -162,6 +162,7 @@ impl PackWriter {
 
     /// Compresses a batch. Its chunks go into the cache at once: a chunk is named by its hash, so
     /// it is right whether or not the commit lands.
+    #[roost_types::boxed]
     async fn encode(
         &self,
         batch: Batch,

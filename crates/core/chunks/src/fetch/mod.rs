@@ -93,6 +93,7 @@ impl Fetched {
 }
 
 /// Reads bytes of a pack straight from the bucket.
+#[roost_types::boxed]
 pub(crate) async fn read_pack(
     bucket: &Bucket,
     id: &PackId,
@@ -200,6 +201,7 @@ impl Chunks {
         outcome
     }
 
+    #[roost_types::boxed]
     async fn fetch(
         &self,
         pack: Pack,

@@ -118,6 +118,7 @@ impl Chunks {
 
     /// Gives the bytes from the reads that this host holds, and reads the bucket for the rest. None
     /// if it has no room or the bucket fails. The reads go on if the caller gives up.
+    #[roost_types::boxed]
     pub async fn read_as_home(&self, read: &PackRead) -> Option<Bytes> {
         let parts = self.hold(read)?;
         let outcomes = join_all(parts.iter().map(|(held, _)| held.outcome.clone())).await;

@@ -123,6 +123,7 @@ impl<'a> MapReader<'a> {
     }
 
     /// The same, without the chains of the pages before the index `first`.
+    #[roost_types::boxed]
     pub async fn find_with_chains_from(
         &mut self,
         pages: &[u64],

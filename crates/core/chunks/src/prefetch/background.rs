@@ -177,6 +177,7 @@ enum Target {
     Chunks(Vec<Chunk>),
 }
 
+#[roost_types::boxed]
 async fn run(chunks: &Chunks, manifest: &Manifest, target: Target) -> Result<u64, ReadError> {
     let (layout, fetches) = (&*manifest.0, &AtomicU64::new(0));
     let source = Source::new(chunks, layout, Class::Background, fetches);
@@ -253,6 +254,7 @@ impl Source<'_> {
 
     /// Like [`Source::warm`], for many chunks that may never be read: those that are cached do not
     /// count as used. Returns how many chunks it read.
+    #[roost_types::boxed]
     async fn warm_probationary(
         &self,
         chunks: Vec<Chunk>,

@@ -146,6 +146,7 @@ struct Borrowing<'a> {
 
 impl Borrowing<'_> {
     /// Borrows what is in use within `extents`, as far as the nodes that lie there tell.
+    #[roost_types::boxed]
     async fn all_in(&self, extents: &[Extent], segment: Segment) -> Option<()> {
         let (layout, mut view) = (self.source.layout, Vec::new());
         let mut by_pack: BTreeMap<PackNumber, Vec<Extent>> = BTreeMap::new();
@@ -191,6 +192,7 @@ impl Borrowing<'_> {
     }
 
     /// Borrows those of `chunks` that are not cached.
+    #[roost_types::boxed]
     async fn chunks(&self, chunks: Vec<Chunk>, segment: Segment) -> Option<()> {
         let (host, count) = (self.source.chunks, chunks.len());
         let cache = host.0.cache.clone();

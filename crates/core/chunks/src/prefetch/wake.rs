@@ -104,6 +104,7 @@ impl Source<'_> {
 
     /// Brings in what the manifest says that a wake needs, once the limiter admits it. Returns the
     /// reads that it made.
+    #[roost_types::boxed]
     async fn warm_for_wake(&self) -> Result<Vec<Extent>, ReadError> {
         let mut wanted = self.wanted_for_wake()?;
         if !wanted.reads.is_empty() {

@@ -127,6 +127,7 @@ impl FleetRecord {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Refuses a bucket's `url` under which a slip would found a second fleet beside the one that was
     /// meant. A fleet that lives there already is accepted.
@@ -198,6 +199,7 @@ impl Fence {
     }
 
     /// The record of a fleet whose format this process can use, or None if the prefix is empty.
+    #[roost_types::boxed]
     async fn find_fleet(&self) -> Result<Option<(FleetRecord, ETag)>, FleetError> {
         let (record, etag) = match self.read_tagged_fleet(Class::Waiting).await? {
             Some(found) => found,

@@ -13,6 +13,7 @@ use crate::lease::{LeaseRecord, LeaseState, LeaseVersion, TERM};
 use crate::tuning::{WATCH_INTERVAL, renewal_interval};
 use crate::{Fence, FenceError};
 
+#[roost_types::boxed]
 impl Fence {
     /// Replaces the fleet's keys, whatever they were, unless a host is renewing its lease.
     pub async fn set_fleet_keys(

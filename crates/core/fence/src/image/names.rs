@@ -55,6 +55,7 @@ fn by_name(listed: Vec<Listed>) -> BTreeMap<Name, Listed> {
     names
 }
 
+#[roost_types::boxed]
 impl Log {
     /// Writes a tombstone after `last`, unless the log has gone on. It ends any image that lives there,
     /// and shuts out every writer that has read no further.
@@ -70,6 +71,7 @@ impl Log {
     }
 }
 
+#[roost_types::boxed]
 impl Fence {
     /// Tells hosts of older releases that `name` is about to pass to another image, or has.
     pub async fn mark_name_moving(&self, name: &Name, is_moving: bool) -> Result<(), StoreError> {

@@ -216,6 +216,7 @@ pub struct ListedVersion {
 /// The leases in one listing.
 pub type LeaseListing = BTreeMap<IncarnationId, ListedVersion>;
 
+#[roost_types::boxed]
 impl Fence {
     /// The incarnations that a listing shows to have a lease, whatever its state. That an
     /// incarnation is not among them proves nothing: only [`Fence::lease_end`] does.

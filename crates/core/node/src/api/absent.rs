@@ -12,6 +12,7 @@ use crate::machine::checkpoints_of;
 use crate::replica::not_found;
 use crate::tuning::routing::NETWORK_DELAY;
 
+#[roost_types::boxed]
 impl Node {
     /// Whether to send a `command` again that was refused when the replica had the entry at `known`.
     /// While the machine's host may return, this waits for that, or for its time to be over.

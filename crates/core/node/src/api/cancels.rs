@@ -3,6 +3,7 @@
 use super::Node;
 use crate::calls::Call;
 
+#[roost_types::boxed]
 impl Node {
     /// Tells the hosts that can be reached that `call` is cancelled.
     pub async fn announce_cancel(&self, call: [u8; 16]) {

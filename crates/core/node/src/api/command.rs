@@ -17,6 +17,7 @@ use crate::handler::execute;
 use crate::routing::RoutedCall;
 use crate::tuning::api::{LONGEST_UPLOAD, WAIT_AFTER_PROGRESS};
 
+#[roost_types::boxed]
 impl Node {
     /// Has a machine's owner carry out `command`.
     pub(crate) async fn command(&self, target: Target<'_>, command: Command) -> Result<Report> {
@@ -60,6 +61,7 @@ impl Node {
         self.route_command(parent, command, Force::Never, Some(fork), deadline).await
     }
 
+    #[roost_types::boxed]
     async fn route_command(
         &self,
         target: Target<'_>,

@@ -87,6 +87,7 @@ impl Naming {
     }
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Creates a machine, asleep. It is durable when this returns.
     pub async fn create(

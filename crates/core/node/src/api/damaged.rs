@@ -18,6 +18,7 @@ use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::tuning::routing::FAN_OUT;
 
+#[roost_types::boxed]
 impl Node {
     /// Returns the `outcome` of an ordinary delete, unless that failed because `log` is damaged.
     pub(super) async fn or_delete_damaged(
@@ -40,6 +41,7 @@ impl Node {
     }
 }
 
+#[roost_types::boxed]
 async fn write_tombstone(
     local: Arc<LocalIncarnation>,
     name: LogName,

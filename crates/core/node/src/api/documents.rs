@@ -11,6 +11,7 @@ use crate::tuning::background::{
 };
 use crate::tuning::reconcile::POLL_INTERVAL;
 
+#[roost_types::boxed]
 impl Node {
     /// One host goes through the documents now and then. An earlier build drops a checksum whenever it
     /// writes, so that is also done when a host has left, which may have been the last such one.

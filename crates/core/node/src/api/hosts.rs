@@ -42,6 +42,7 @@ pub enum HostStatus {
     Dead,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// The identity of this host's fleet.
     pub fn fleet_id(&self) -> &str {

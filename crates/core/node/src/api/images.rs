@@ -89,6 +89,7 @@ fn announce(local: &LocalIncarnation, log: &LogName, record: &Record) {
     }
 }
 
+#[roost_types::boxed]
 impl Node {
     /// The settings that a machine of this image has unless it asks for others.
     pub async fn default_settings(&self, image: &Name) -> Result<Settings> {

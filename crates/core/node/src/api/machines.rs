@@ -7,6 +7,7 @@ use super::status::{MachineInfo, MachineState};
 use super::{Node, Target};
 use crate::calls::{CheckpointInfo, Command, Detail, Force, Report, Timeout};
 
+#[roost_types::boxed]
 impl Node {
     /// Returns once the machine's guest runs.
     pub async fn wake(&self, target: Target<'_>) -> Result<MachineInfo> {

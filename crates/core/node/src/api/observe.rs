@@ -12,6 +12,7 @@ use crate::handler::call_on;
 use crate::replica::not_found;
 use crate::tuning::api::STATUS_TIMEOUT;
 
+#[roost_types::boxed]
 impl Node {
     /// The end of what a machine has printed on its present owner.
     pub async fn console(&self, target: Target<'_>) -> Result<(Vec<u8>, Epoch)> {

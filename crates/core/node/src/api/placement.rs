@@ -38,6 +38,7 @@ struct Placement<'a> {
     unanswered: Vec<IncarnationId>,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Goes down the name's ranking until a host has created the machine.
     pub(super) async fn place(

@@ -24,6 +24,7 @@ pub(super) struct Unfinished {
     pub is_unanswered: bool,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// When a machine went back, if the clients of Roost's own API may not know.
     pub(super) fn date_if_news(&self, went_back: Option<WentBack>) -> Option<u64> {

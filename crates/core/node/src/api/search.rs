@@ -60,6 +60,7 @@ pub struct Place {
     pub name: Name,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Waits until the replica has what this host did just before a crash, if it has had one.
     pub async fn until_lists_are_open(&self) -> Result<()> {

@@ -16,6 +16,7 @@ use crate::calls::Call;
 use crate::handler::call_on;
 use crate::tuning::api::{STATUS_TIMEOUT, TELL_AGAIN_AFTER};
 
+#[roost_types::boxed]
 impl Node {
     /// Tells the hosts that can be reached that the secret with this `hash` may have changed, or that any may.
     pub async fn announce_secret_change(&self, hash: Option<u8>) {

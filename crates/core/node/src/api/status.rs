@@ -78,6 +78,7 @@ pub enum MachineState {
     Unknown,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// A machine, from its owner if that can be reached. This is not activity, and moves nothing.
     pub async fn machine(&self, target: Target<'_>) -> Result<MachineInfo> {
@@ -307,6 +308,7 @@ pub(super) fn state_of_all(
     member.is_none_or(|member| member.status != Status::Alive).then_some(MachineState::Unknown)
 }
 
+#[roost_types::boxed]
 async fn ask_owner(
     local: &Arc<LocalIncarnation>,
     row: Option<&Row>,

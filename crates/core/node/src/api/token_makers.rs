@@ -23,6 +23,7 @@ pub(crate) struct TokenKinds {
     reading: tokio::sync::Mutex<()>,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Whether the token `id` is for a whole project, if [`Node::read_kinds_of_tokens`] has found that out.
     pub fn is_projects_token(&self, id: &Name) -> Option<bool> {

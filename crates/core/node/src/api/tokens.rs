@@ -55,6 +55,7 @@ pub(crate) struct TokenLookups {
     lives: Mutex<BTreeMap<Name, ProjectLife>>,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// For each name, the machine that a token made now is for: the one that has the name, or else
     /// the next to have it. The bucket is asked, since the replica may show an earlier machine.

@@ -32,6 +32,7 @@ pub struct VolumeInfo {
     pub stamp: Option<Position>,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Makes an empty volume.
     pub async fn create_volume(

@@ -24,6 +24,7 @@ pub use self::route::{Route, RouteError};
 pub(crate) struct Peers(pub Arc<dyn Network>, pub Env);
 
 impl Peers {
+    #[roost_types::boxed]
     pub async fn call(
         &self,
         route: Route,

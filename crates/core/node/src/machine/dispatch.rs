@@ -61,6 +61,7 @@ impl Machines {
         }
     }
 
+    #[roost_types::boxed]
     pub async fn send_command(
         self: &Arc<Self>,
         name: &Name,

@@ -93,6 +93,7 @@ impl Changes {
 
 impl Vault {
     /// Makes a secret. With `has_handle`, only rules that give its random handle can use it.
+    #[roost_types::boxed]
     pub async fn create(
         &self,
         node: &Node,

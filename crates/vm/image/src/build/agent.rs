@@ -64,6 +64,7 @@ impl Agent {
     }
 
     /// Runs one of the functions in `steps.sh`, and returns the last line that it printed.
+    #[roost_types::boxed]
     pub async fn own(&self, function: &str, arguments: &[&str]) -> anyhow::Result<Vec<u8>> {
         // With `-p`, bash takes no start-up file and no options from the image's variables.
         let start = ["/.roost/bin/bash", "-p", "-c", STEPS, "roost", function];
@@ -82,6 +83,7 @@ impl Agent {
         }
     }
 
+    #[roost_types::boxed]
     async fn call(
         &self,
         words: &[String],

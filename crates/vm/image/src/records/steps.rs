@@ -48,6 +48,7 @@ pub struct CachedStep {
 
 impl Workshop {
     /// The image that `key` leads to, if it is still there. It is then kept until `user` has ended.
+    #[roost_types::boxed]
     pub(crate) async fn cached(
         &self,
         scope: &Scope,

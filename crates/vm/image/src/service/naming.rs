@@ -57,6 +57,7 @@ impl Workshop {
 
     /// Says whether `title` stands for the build's image, or for one that has replaced that. Several
     /// hosts may do this at once.
+    #[roost_types::boxed]
     async fn give_name(&self, build: &BuildRecord, hidden: &Name, title: &Title) -> Result<bool> {
         let (name, replaces) = (build.order.scope.name_of(title), build.order.replaces);
         let (new, last) = futures::try_join!(self.find(hidden), self.last_record(&name))?;
@@ -101,6 +102,7 @@ impl Workshop {
     }
 
     /// Puts `new` in place of whatever lives in `last`, unless the log has gone on.
+    #[roost_types::boxed]
     async fn put_after(&self, name: &Name, mut last: Option<Record>, new: Image) -> Result<()> {
         let (log, now) = (self.fence.log(LogName::image(name)), self.records.now_unix_ms());
         let contended = |_| Code::Unavailable.because(format!("the name {name} is contended"));

@@ -191,6 +191,7 @@ impl Workshop {
     }
 
     /// Removes all that a build which has ended has left, but for its image and its cached steps.
+    #[roost_types::boxed]
     pub(crate) async fn tidy(&self, build: &BuildRecord) -> Result<()> {
         assert!(!build.phase.is_under_way(), "a build needs its hidden images until it has ended");
         self.clear_scratch();
@@ -209,6 +210,7 @@ impl Workshop {
     }
 
     /// A hidden image's packs stay for as long as its forks read them.
+    #[roost_types::boxed]
     pub(crate) async fn delete_uncached(&self, build: Uuid) -> Result<()> {
         for name in self.fence.image_names(&start_of_hidden(build)).await?.into_keys() {
             match self.find_sound(&name).await?.and_then(|stored| stored.image.title) {

@@ -113,6 +113,7 @@ impl Qemu {
     }
 
     /// Starts a paused QEMU, which will `boot` or else resume.
+    #[roost_types::boxed]
     pub async fn start(
         installed: &Installed,
         config: VmConfig,

@@ -48,6 +48,7 @@ pub struct EventList {
     pub awaits_a_host: bool,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Up to `count` events: the newest, or if not `is_newest` the oldest. Large labels make for fewer.
     pub async fn events(

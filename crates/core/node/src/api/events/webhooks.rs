@@ -22,6 +22,7 @@ fn no_webhook(name: &Name) -> Error {
     Code::NotFound.because(format!("there is no webhook {name}; `roost webhook ls` lists them"))
 }
 
+#[roost_types::boxed]
 impl Node {
     /// The caller's webhooks. The operator's are sent the events of every machine.
     pub async fn webhooks(&self) -> Result<ByName> {

@@ -72,6 +72,7 @@ struct Cost {
     memory_mib: u32,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Makes a set of forks, and fails unless every one exists. Also returns the parent's epoch then.
     pub async fn fork_all(&self, asked: NewForks<'_>) -> Result<(Vec<MachineInfo>, Epoch)> {

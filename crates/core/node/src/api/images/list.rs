@@ -41,6 +41,7 @@ fn with_prefixes(name: &Name) -> impl Iterator<Item = Name> {
     ends.filter_map(|end| name.as_str()[..end].parse().ok()).chain([name.clone()])
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Up to `limit` of the images that the caller may use, by name, as the bucket has them.
     pub async fn images(&self, after: Option<&Name>, limit: usize) -> Result<Vec<ImageInfo>> {

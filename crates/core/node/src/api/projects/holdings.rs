@@ -75,6 +75,7 @@ struct Sweeper {
     copied: BTreeMap<HostName, ETag>,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Writes this host's list if it has changed, and returns what it owns of each project.
     pub(super) async fn list_holdings(&self, own: &mut OwnList) -> BTreeMap<Name, Held> {

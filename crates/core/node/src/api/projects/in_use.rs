@@ -26,6 +26,7 @@ fn is_of(project: &Name, row: &Row) -> bool {
     }
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Refuses if something that the replica shows in `project` is still there.
     pub(super) async fn refuse_if_shown_in_use(&self, project: &Name) -> Result<()> {

@@ -25,6 +25,7 @@ use crate::handler::call_on;
 use crate::tuning::api::{REVOCATION_KNOWN_WITHIN, STATUS_TIMEOUT};
 use crate::tuning::events::{CLOCK_SKEW_MS, HOSTS_ASKED_AT_ONCE};
 
+#[roost_types::boxed]
 impl Node {
     /// The life of the caller's project, as the bucket has it. None for the operator. This refuses a call
     /// whose project or token has ended since it began.

@@ -61,6 +61,7 @@ struct Writer {
     holder: Option<IncarnationId>,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Keeps this host's record and its list, for as long as the host runs. It writes nothing while no project
     /// has a machine here.

@@ -51,6 +51,7 @@ pub struct ProjectInfo {
     pub life: ProjectLife,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// The same handle, confined to `project` if that is given.
     pub fn for_project(self, project: Option<Name>) -> Self {

@@ -53,6 +53,7 @@ struct Seen {
     keeps_ledger: bool,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// Runs `work`, which gives each of `names` a size of `mib`, unless `project` has no room for that.
     /// It is told the life of the project that has the room. Its births, if any, are made for `call`.

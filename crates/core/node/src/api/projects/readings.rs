@@ -114,6 +114,7 @@ pub(super) struct Reading {
     pub only_sums: BTreeMap<IncarnationId, Arc<HostUsage>>,
 }
 
+#[roost_types::boxed]
 impl Node {
     pub(super) fn note_missing_hosts(&self) {
         let (gossip, now) = (&self.host.gossip, self.env().now());

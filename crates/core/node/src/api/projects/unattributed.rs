@@ -41,6 +41,7 @@ pub(crate) async fn project_of_key(
     Ok(matches!(state, Some(State::Token(it)) if it.machines.is_empty()).then_some(project))
 }
 
+#[roost_types::boxed]
 impl Node {
     /// An access token for `machine` that names no source. It is no older than the machine.
     pub fn unattributed_for(&self, machine: &Name) -> Unattributed<'static> {

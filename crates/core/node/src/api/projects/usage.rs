@@ -22,6 +22,7 @@ pub struct ProjectUsage {
     pub held: Held,
 }
 
+#[roost_types::boxed]
 impl Node {
     /// What `project` has used, or else what each has. A deleted one is included if it used anything.
     pub async fn project_usage(&self, project: Option<&Name>) -> Result<Vec<(Name, ProjectUsage)>> {
