@@ -45,7 +45,8 @@ impl World {
     /// If the object at `key` is a lease that has just been ended, its holder must have stopped.
     pub(crate) fn demand_no_answers_under_ended_lease(&self, key: &str) {
         // A planted bug has to be found by what clients are told.
-        let Some(id) = run_of(key).filter(|_| self.setup.removed.is_none()) else { return };
+        let is_promised = self.setup.removed.is_none() && !self.setup.has_wrong_clocks();
+        let Some(id) = run_of(key).filter(|_| is_promised) else { return };
         if self.oracle().holder(id).is_none() {
             let mut nodes = self.hosts().into_iter().filter_map(|host| host.node());
             let answers = nodes.any(|node| node.incarnation_id() == id && node.is_ready());

@@ -91,6 +91,11 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// Whether hosts' clocks may be further out than the promises assume.
+    pub(crate) fn has_wrong_clocks(&self) -> bool {
+        self.drift_ppm > Self::default().drift_ppm
+    }
+
     /// The same, but a host that loses its own way to the bucket has no other.
     pub fn without_relays(self) -> Self {
         Self { has_relays: false, ..self }

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::tuning::{LAG_PER_STRETCH, MAX_STRETCH, TICK};
 use crate::{FleetFormat, Formats};
 
-/// A reading of one host's steady clock, which keeps counting while the host is suspended.
+/// A reading of one host's steady clock, which is never slewed, and counts while the host is suspended.
 ///
 /// Readings of different hosts cannot be compared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

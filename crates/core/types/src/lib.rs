@@ -20,6 +20,7 @@ mod row;
 mod runtime;
 mod schedule;
 mod settings;
+mod steady_clock;
 mod trace;
 pub mod tuning;
 mod went_back;

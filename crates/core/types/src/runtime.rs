@@ -5,12 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-use crate::{Instant, Runtime};
+use crate::{Instant, Runtime, steady_clock};
 
-/// The real world: `CLOCK_BOOTTIME`, a tokio runtime, and the system's randomness.
+/// The real world: the computer's steady clock, a tokio runtime, and the system's randomness.
 pub struct SystemRuntime {
     main: Handle,
     aside: Handle,
@@ -46,12 +45,11 @@ impl SystemRuntime {
 
 impl Runtime for SystemRuntime {
     fn now(&self) -> Instant {
-        let time = clock_gettime(ClockId::Boottime);
-        Instant::from_nanos(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+        steady_clock::now()
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
-        Box::pin(tokio::time::sleep(deadline - self.now()))
+        Box::pin(steady_clock::sleep_until(deadline, steady_clock::now))
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {

@@ -112,7 +112,7 @@ impl Oracle {
             demand!(self, is_end, "no-false-takeover", "a peer made {host}'s lease {state:?}");
             // The fastest clock gains 2%.
             let least = if is_witness { TERM } else { before.record.ride_out() };
-            let waited = now - before.changed_at >= least * 98 / 100;
+            let waited = self.has_wrong_clocks || now - before.changed_at >= least * 98 / 100;
             demand!(self, waited, "one-host", "the lease of {host} was ended within {least:?}");
             self.count("leases ended");
             if !is_witness {

@@ -46,6 +46,9 @@ use crate::world::Setup;
 const MEASURED_PROMISES: [&str; 4] =
     ["all-answer", "answer-in-time", "back-only-on-crash", "no-false-takeover"];
 
+/// The promises that rest on the rate of hosts' clocks. Those about stored data do not.
+const CLOCKED_PROMISES: [&str; 2] = ["epoch-order", "no-false-takeover"];
+
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
@@ -86,6 +89,7 @@ pub struct Oracle {
     reader: reader::Reader,
     is_crowded: bool,
     is_measured: bool,
+    has_wrong_clocks: bool,
     flushes_memory: bool,
     has_large_guests: bool,
     /// When each version of memory was made.
@@ -125,6 +129,7 @@ impl Oracle {
             reader: reader::Reader::new(store),
             is_crowded: setup.is_crowded,
             is_measured: setup.is_measured,
+            has_wrong_clocks: setup.has_wrong_clocks(),
             flushes_memory: setup.flushes_memory,
             has_large_guests: setup.has_large_guests,
             memory_made_at: BTreeMap::new(),
@@ -153,7 +158,9 @@ impl Oracle {
 
     /// Ends the simulation with a broken promise.
     pub fn report(&self, promise: &'static str, what: String) {
-        if self.is_measured && MEASURED_PROMISES.contains(&promise) {
+        if self.is_measured && MEASURED_PROMISES.contains(&promise)
+            || self.has_wrong_clocks && CLOCKED_PROMISES.contains(&promise)
+        {
             return;
         }
         tracing::error!(promise, "BROKEN: {what}");

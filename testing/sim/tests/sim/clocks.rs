@@ -1,7 +1,9 @@
 //! Hosts whose wall clocks are wrong, and what has a date to end on.
 
+use std::cell::Cell;
+
 use roost_node::{Timeout, TokenInfo};
-use roost_sim::{Setup, Symptom, World, name};
+use roost_sim::{Ask, Setup, Symptom, Work, World, name};
 use roost_types::LogName;
 
 use crate::script::*;
@@ -57,17 +59,25 @@ fn hosts_whose_clocks_jump_ahead_collect_no_token_before_its_time() {
 
 /// W1377. Some clocks run at a tenth of the true rate, like those of a computer that is often frozen.
 #[test]
-#[should_panic(expected = "answers under an ended lease")]
-fn known_bug_an_outdated_copy_answers_on_a_host_whose_clock_runs_slow() {
+fn an_outdated_copy_that_answers_by_a_frozen_clock_has_no_write_acknowledged_or_stored() {
+    let stale_answers = Cell::new(0);
     scenario_times(12, Setup { drift_ppm: 900_000, ..hosts(3) }, async |world| {
-        let machine = &populate(world, "m", 1, 0).await[0];
+        let (machine, write) = (&create_with_volume(world).await, Ask::Request(Work::Volume));
+        world.call(write.clone().of(machine)).await.expect("all is well");
         let (owner, others) = owner_and_others(world, machine);
-        let _cut = split(world, std::slice::from_ref(&owner), &others);
-        let _lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
-        await_lease_end(world, &owner).await;
-        while count_at(world, &others[0], machine).await.is_err() {
+        let cut = split(world, std::slice::from_ref(&owner), &others);
+        let lost = world.break_bucket(bucket(Some(&owner), Symptom::Swallowed));
+        while world.call_at(&others[0], write.clone().of(machine)).await.is_err() {
             world.pass_ms(100).await;
         }
-        assert!(count_at(world, &owner, machine).await.is_err(), "an outdated copy answered");
+        stale_answers
+            .set(stale_answers.get() + count_at(world, &owner, machine).await.iter().len());
+        drop(lost);
+        let outcome = world.call_at(&owner, write.of(machine)).await;
+        assert!(outcome.is_err(), "an outdated copy had a write acknowledged");
+        drop(cut);
+        // The oracle checks every page.
+        world.call_at(&others[0], Ask::Request(Work::ReadAll).of(machine)).await.expect("it lives");
     });
+    assert!(stale_answers.get() > 0, "no clock was slow enough to show anything");
 }
