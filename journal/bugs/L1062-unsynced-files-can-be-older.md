@@ -1,24 +1,31 @@
-# L1062. A crash can lose an unsynced file that is over a minute old
+# L1062. A crash could lose an unsynced file that was over a minute old
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate review of the limits in the documents.
 
-## What was fixed
+## How it showed
 
-Slow write-back alone was enough, as when root had set it so. The host now has each running Linux guest sync every 20 s, and waits for none of those syncs.
-`a_guest_that_is_slow_to_write_its_cache_back_has_its_files_saved_within_the_minute` failed without that. A guest with `sleep_while_waiting` is left out, since a sync could pass for work and keep it awake.
+A file that nobody had synced could be over 60 s older than the machine's last answer, and still be lost in a crash, in three cases.
 
-## Known issue
+1. The guest took over 10 s to write its cache back, and its syncs were late too, or it had `sleep_while_waiting`.
+2. `--ride-out-s` was above 43, and the outage was long.
+3. The guest was resumed unsynced, and a write to its volume voided that memory before the next flush. With emulated guests and default
+   settings, a separate test lost 20 to 29 of about 330 files that had just been listed.
 
-A file that nobody has synced can be over 60 s older than the machine's last answer, and still be lost in a crash, in three cases.
+## Cause
 
-- The guest takes over 10 s to write its cache back, and its syncs or its flushes are late too, or it has `sleep_while_waiting`: `known_bug_a_guest_that_neither_syncs_nor_writes_back_answers_with_older_files_unsaved`.
-- `--ride-out-s` is above 43 and the outage is long, which adds up to 10 s: `known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out`.
-- The guest was resumed unsynced, and a write to its volume voids that memory before the next flush. This was found by reading, and has no test.
+A host cannot see a guest's cache, and assumed that a file leaves it within 10 s. It counted a resumed cache from the resume.
 
-## Why it stays
+## Fix
 
-A host cannot see a guest's cache. The exact remedy is to sync before every flush and to stop answering by that. [It was weighed](../decisions/cached-files.md) and not built, because a hung init would then stop the answers of a machine that serves well.
+A machine has [one recovery point](../decisions/recovery-point.md), which only a finished sync or a capture moves on, once it is committed.
 
-An outage of 47 s and the guest's 10 s leave 1 s of the 58 for a flush to fall due and land. So either `ride-out` or `disk-minute` has to give way there. [L1061](L1061-long-outage-lets-files-get-old.md) fixed the ride-outs that leave more.
+## Tests
+
+In `cached_files`: `a_guest_that_can_neither_sync_nor_be_captured_stops_answering_within_the_minute`, `no_file_gets_a_minute_old_in_the_longest_outage_that_is_ridden_out`
+and `files_that_a_crash_has_left_in_memory_are_safe_by_the_next_answer_and_so_are_the_processes`. The simulator's oracle now judges files too, in every run whose guests have a cache.
+
+## Cost
+
+A guest whose init has hung stops answering within 58 s, though its server may be well. After a crash, the first answer of a resumed machine that has a volume waits for a sync and a flush.

@@ -1,10 +1,8 @@
-# P1592. A guest whose init is hung answers nothing for over a minute after a move
+# P1592. A guest whose init is hung answers nothing after a move
 
-**State:** open
+**State:** limit
 
 **Found by:** a separate test of the clients.
-
-**Reproduction:** promised/guest-with-a-hung-init-is-shut-after-a-move
 
 ## How it showed
 
@@ -24,9 +22,12 @@ An answer may carry random numbers, which a second run from the same memory woul
 - *The memory has been given up.* To do so at once was built for W1064, and broke `memory-resumed`: a crash would boot a machine whose saved memory is still young. Any shorter expiry does the same.
 
 So a fix has to weaken `memory-resumed`, bring W1064 back, or reseed the kernel without init. The last might be done with a device that tells the kernel of a resume, if the kernel acts on it before
-any program runs. That was not tried. Nor was a better text for the 502. Its status is right for a request that has reached the guest.
+any program runs. That was not tried, and would no longer help: a guest whose init has hung can neither sync nor be captured, so [its recovery point](../decisions/recovery-point.md)
+stops its answers within a minute, moved or not. Nothing that was confirmed is lost, and `roost reboot --force` revives it.
 
-## Known issue
+The 502 now says that the machine cannot be saved, and no longer blames its host. Its status is right for a request that has reached the guest.
 
-If a Linux guest's init is hung when its machine moves, and stays so, the machine answers nothing for about 76 s, even if its server is well. Requests get 502 or 503, with a message that wrongly blames the host.
-That is against `drain`. `known_bug_a_guest_that_never_parks_answers_soon_after_a_move` shows it.
+## What holds
+
+No answer leaves while a crash could repeat the guest's random numbers. A guest that parks again answers at once, and one that only syncs answers once its old memory is gone:
+`a_guest_that_a_move_took_unparked_answers_only_once_no_crash_could_resume_that_memory`.

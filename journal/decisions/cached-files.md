@@ -1,5 +1,7 @@
 # Files that wait in a guest's cache
 
+[The recovery point](recovery-point.md) has since replaced this rule.
+
 ## The problem
 
 `disk-minute` was kept for blocks: no answer leaves once a write to the root disk is 55 s old. A user reads it of files. A host that slows a guest's writes to what its link carries leaves those files in the guest's

@@ -486,6 +486,9 @@ impl GuestIo {
         work: Work,
     ) -> Result<Done, DiskError> {
         let done = self.work(id, &mut state, work).await?;
+        if self.world.setup.flushes_memory && !work.is_read() {
+            self.world.oracle().guest_cached_a_file(id, state.moment.memory);
+        }
         let _blocked = (!self.is_like_the_probe()).then_some(state);
         self.sync(done).await
     }
@@ -718,6 +721,7 @@ impl Guest for SimGuest {
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {
+        let began = self.io.world.now();
         self.io.world.oracle().count("syncs");
         self.sync_files().await;
         let before = self.syncs_done();
@@ -729,6 +733,9 @@ impl Guest for SimGuest {
             if !self.is_alive() {
                 return Err(GuestError::Gone);
             }
+        }
+        if self.is_alive() {
+            self.io.world.oracle().guest_synced(self.id, began);
         }
         Ok(())
     }

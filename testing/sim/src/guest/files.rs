@@ -64,12 +64,15 @@ impl SimGuest {
         });
     }
 
-    /// The age of the oldest of those files that the machine's saved disk lacks.
+    /// The age of the oldest of those files that a crash would lose.
     pub fn oldest_unsaved_file(&self) -> Option<Duration> {
         let (world, files) = (&self.io.world, self.files.lock());
         let unflushed_since = world.oracle().unflushed_since(&self.io.launch.name);
         let is_saved = |at: &Duration| unflushed_since.is_none_or(|since| *at < since);
-        let oldest = files.written_at.get(files.on_disk_at.partition_point(is_saved))?;
+        let memory_saved_at = world.oracle().memory_saved_at(&self.io.launch.name);
+        let in_memory = files.written_at.partition_point(|at| Some(*at) < memory_saved_at);
+        let oldest =
+            files.written_at.get(files.on_disk_at.partition_point(is_saved).max(in_memory))?;
         Some(world.now() - *oldest)
     }
 

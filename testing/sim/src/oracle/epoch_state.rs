@@ -9,6 +9,7 @@ use roost_fence::record::{Machine, Record, Snapshot};
 use roost_types::{Epoch, Kind, LogName, Name};
 
 use super::calls::Effect;
+use super::files::Files;
 use super::{Oracle, demand};
 use crate::executor::ProcessId;
 use crate::guest::{Done, device_state};
@@ -18,7 +19,7 @@ use crate::versions::{Disks, PageWrite, Version};
 pub(super) const FLUSHED_WITHIN: Duration = Duration::from_secs(60);
 
 /// The youngest that saved memory may be when it is given up, by a host whose clock runs fast.
-const EXPIRES_AFTER: Duration = Duration::from_secs(48);
+pub(super) const EXPIRES_AFTER: Duration = Duration::from_secs(48);
 
 /// Names a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +47,11 @@ impl Saved {
     }
 }
 
+pub(super) struct Capture {
+    at: Duration,
+    pub oldest_cached_file: Option<Duration>,
+}
+
 pub struct EpochState {
     /// Each state that was committed, from the one that it began with.
     pub saved: Vec<Saved>,
@@ -60,6 +66,7 @@ pub struct EpochState {
     may_lose_writes: bool,
     /// The versions of the root disk that are not in the bucket, and when each was made.
     unflushed: VecDeque<(Version, Duration)>,
+    pub(super) files: Files,
 }
 
 impl EpochState {
@@ -73,7 +80,7 @@ pub struct Birthplace {
     pub(super) name: Name,
     pub(super) process: ProcessId,
     epoch: Option<Epoch>,
-    volume: Option<Name>,
+    pub(super) volume: Option<Name>,
     /// Whether it has been frozen and not thawed, even if it has ended since.
     pub(super) is_frozen: bool,
     /// Its first state, if it was booted and no request has reached it.
@@ -107,6 +114,12 @@ impl Oracle {
     pub fn unflushed_since(&self, name: &Name) -> Option<Duration> {
         let epoch_state = self.epoch_states.get(&(name.clone(), self.owned_epoch(name)?))?;
         epoch_state.unflushed.front().map(|(_, written)| *written)
+    }
+
+    /// When the memory that a crash of `name` would resume was captured.
+    pub fn memory_saved_at(&self, name: &Name) -> Option<Duration> {
+        let epoch_state = self.epoch_states.get(&(name.clone(), self.owned_epoch(name)?))?;
+        Some(self.captures.get(&(name.clone(), epoch_state.durable().memory?))?.at)
     }
 
     pub(super) fn name_of(&self, guest: GuestId) -> &Name {
@@ -159,6 +172,7 @@ impl Oracle {
             has_failed: false,
             may_lose_writes: false,
             unflushed,
+            files: Files::default(),
         };
         self.epoch_states.insert((name.clone(), record.epoch), epoch_state);
     }
@@ -181,6 +195,8 @@ impl Oracle {
         demand!(self, memory_is_lawful, "memory-resumed", "{name} saved {saved:?} over {before:?}");
         let is_whole = machine.owner.is_some() || live.is_none_or(|live| saved.covers(live));
         demand!(self, is_whole, "back-only-on-crash", "{name} was released without {live:?}");
+
+        self.demand_old_files_in(saved, name, epoch);
 
         let epoch_state = self.epoch_states.get_mut(&key).expect("it was there a moment ago");
         epoch_state.saved.push(saved);
@@ -218,8 +234,8 @@ impl Oracle {
         self.demand_owner_froze_none(name, before);
         let old = self.epoch_states.get_mut(&(name.clone(), epoch)).expect("it had an owner");
         let (durable, unflushed) = (old.durable(), old.unflushed.clone());
-        let new =
-            EpochState { saved: vec![saved], captured: old.captured.clone(), unflushed, ..*old };
+        let (captured, files) = (old.captured.clone(), old.files.clone());
+        let new = EpochState { saved: vec![saved], captured, unflushed, files, ..*old };
         demand!(self, saved == durable, "disk-flushed", "{name} had {durable:?}, now {saved:?}");
         for guest in self.guests.iter_mut().filter(|it| it.name == *name && it.epoch == Some(epoch))
         {
@@ -265,8 +281,13 @@ impl Oracle {
             let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
             let memory = durable.memory.filter(|_| saved.root == durable.root);
             let is_recovery = has_every_write && saved.memory == memory
-                || old.may_lose_writes && saved == durable;
+                || saved == durable
+                    && (old.may_lose_writes
+                        || self.may_have_files_only_in_memory(before, name, epoch));
             if has_failed && is_recovery {
+                if !self.may_be_ended_by_a_call(name) {
+                    self.demand_old_files_in(saved, name, epoch);
+                }
                 return self.count("recoveries of a guest");
             }
             let could_be_reboot = has_every_write && saved.memory.is_none();
@@ -347,6 +368,7 @@ impl Oracle {
             self.memory_made_at.insert(moment.memory, self.now());
             self.guests[id.0].booted_as = Some(moment);
         }
+        self.cache_was_woken(id, moment.memory, launch.volume.is_some());
         let Some(epoch_state) = self.epoch_state_of(id) else { return (id, moment) };
         let (rival, live) = (epoch_state.guest.replace(id), epoch_state.live.replace(moment));
         let Saved { memory, root } = epoch_state.durable();
@@ -403,10 +425,13 @@ impl Oracle {
 
     pub(crate) fn guest_captured(&mut self, guest: GuestId, moment: Moment) {
         self.count("captures");
+        let (at, name) = (self.now(), self.name_of(guest).clone());
         if let Some(epoch_state) = self.epoch_state_of(guest) {
             epoch_state
                 .captured
                 .push(Saved { memory: Some(moment.memory), root: moment.disks.root });
+            let capture = Capture { at, oldest_cached_file: epoch_state.files.oldest_cached() };
+            self.captures.insert((name, moment.memory), capture);
         }
     }
 
@@ -522,5 +547,6 @@ impl Oracle {
             let is_durable = self.versions.includes(self.volume_version(volume), synced);
             demand!(self, is_durable, "volume-durable", "{volume} lacks acknowledged {synced:?}");
         }
+        self.files_were_shown(done.guest, epoch);
     }
 }

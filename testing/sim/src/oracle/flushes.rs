@@ -27,7 +27,13 @@ impl Oracle {
             Trouble::Starved(it) | Trouble::BelowFloor(it) => it == host,
             _ => trouble.hinders(host),
         };
-        let is_excused = self.troubles.any_since(written.saturating_sub(AFTERMATH), matters);
+        let epoch = self.owned_epoch(name).expect("it has an owner");
+        let is_excused = record
+            .is_some_and(|it| self.may_have_files_only_in_memory(it, name, epoch))
+            && self.troubles.any_since(written.saturating_sub(AFTERMATH), |it| {
+                matches!(it, Trouble::Guest | Trouble::OneGuest(_))
+            })
+            || self.troubles.any_since(written.saturating_sub(AFTERMATH), matters);
         demand!(self, is_excused, "flush-minute", "{name} has been unflushed for {age:?}");
     }
 }

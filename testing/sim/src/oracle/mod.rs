@@ -13,6 +13,7 @@
 
 mod calls;
 mod epoch_state;
+mod files;
 mod flushes;
 mod fork_sets;
 mod leases;
@@ -47,7 +48,8 @@ const MEASURED_PROMISES: [&str; 4] =
     ["all-answer", "answer-in-time", "back-only-on-crash", "no-false-takeover"];
 
 /// The promises that rest on the rate of hosts' clocks. Those about stored data do not.
-const CLOCKED_PROMISES: [&str; 2] = ["epoch-order", "no-false-takeover"];
+const CLOCKED_PROMISES: [&str; 4] =
+    ["answer-in-time", "delivery", "epoch-order", "no-false-takeover"];
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +96,8 @@ pub struct Oracle {
     has_large_guests: bool,
     /// When each version of memory was made.
     memory_made_at: BTreeMap<Version, Duration>,
+    /// The last capture of each version of a machine's memory.
+    captures: BTreeMap<(Name, Version), epoch_state::Capture>,
     /// Of each host.
     slots: usize,
     ride_out: Duration,
@@ -133,6 +137,7 @@ impl Oracle {
             flushes_memory: setup.flushes_memory,
             has_large_guests: setup.has_large_guests,
             memory_made_at: BTreeMap::new(),
+            captures: BTreeMap::new(),
             slots: setup.slots as usize,
             ride_out: setup.ride_out,
             has_relays: setup.has_relays,

@@ -23,6 +23,7 @@ impl Oracle {
         self.count("thaws");
         self.guests[guest.0].is_frozen = false;
         self.frozen.remove(&guest);
+        self.cache_was_woken(guest, moment.memory, self.guests[guest.0].volume.is_some());
         let Some(epoch_state) = self.epoch_state_of(guest) else { return };
         let (rival, live) = (epoch_state.guest.replace(guest), epoch_state.live);
         let name = &self.guests[guest.0].name;

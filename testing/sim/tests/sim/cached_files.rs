@@ -10,6 +10,8 @@ use roost_types::{Name, Settings};
 
 use crate::script::*;
 
+const FOR_EVER: Duration = seconds(1_000_000);
+
 /// It writes as fast as its cache lets it, and that is as large as in an image from before format 6.
 const FLOOD: FileWriter =
     FileWriter { count: 100, interval: Duration::from_millis(10), room: 200, lag: Duration::ZERO };
@@ -44,6 +46,8 @@ fn a_guest_with_minutes_of_files_in_its_cache_stops_answering_until_they_are_sav
         scenario_times(1, one_host(), async |world| {
             let (name, guest) = running_machine(world).await;
             let _narrow = world.narrow_link(&world.hosts()[0], NarrowLink::new(1 << 10, queue));
+            // Its cache is too much memory to capture, too.
+            guest.fall_behind(u64::MAX);
             guest.write_files(FLOOD);
             let answered = ask_for(world, &name, &guest, seconds(140)).await;
             assert!(answered.contains(&false) && answered.ends_with(&[true; 20]));
@@ -66,13 +70,13 @@ fn a_guest_with_a_small_cache_goes_on_answering_though_it_writes_faster_than_the
 }
 
 #[test]
-fn a_guest_that_never_syncs_goes_on_answering_once_its_writes_are_no_longer_held_back() {
+fn a_guest_that_never_syncs_goes_on_answering_while_it_can_be_captured() {
     scenario_times(1, one_host(), async |world| {
         let (name, guest) = running_machine(world).await;
         let _hung = world.trouble(Trouble::Guest);
         let _narrow =
             world.narrow_link(&world.hosts()[0], NarrowLink::new(4 << 10, Queue::InTurns));
-        guest.cache(Work::Disk, 1, seconds(1_000_000));
+        guest.cache(Work::Disk, 1, FOR_EVER);
         guest.write_files(FileWriter { count: 50, ..FLOOD });
         assert!(!ask_for(world, &name, &guest, seconds(120)).await.contains(&false));
     });
@@ -119,36 +123,138 @@ fn no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out() {
 
 /// L1062.
 #[test]
-#[should_panic(expected = "it answered, though a file of")]
-fn known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out() {
+fn no_file_gets_a_minute_old_in_the_longest_outage_that_is_ridden_out() {
     write_into_an_outage(roost_types::tuning::MAX_RIDE_OUT);
 }
 
 /// L1062.
 #[test]
-fn a_guest_that_is_slow_to_write_its_cache_back_has_its_files_saved_within_the_minute() {
-    write_back_slowly(false);
+fn a_guest_that_is_slow_to_write_its_cache_back_answers_on_if_it_syncs_or_can_be_captured() {
+    for (is_sync_hung, parks) in [(false, true), (false, false), (true, true)] {
+        scenario_times(2, one_host(), async |world| {
+            let (name, guest) = write_back_slowly(world, is_sync_hung, parks).await;
+            assert!(!ask_for(world, &name, &guest, seconds(130)).await.contains(&false));
+        });
+    }
 }
 
 /// L1062.
 #[test]
-#[should_panic(expected = "it answered, though a file of")]
-fn known_bug_a_guest_that_neither_syncs_nor_writes_back_answers_with_older_files_unsaved() {
-    write_back_slowly(true);
+fn a_guest_that_can_neither_sync_nor_be_captured_stops_answering_within_the_minute() {
+    scenario_times(2, one_host(), async |world| {
+        let (name, guest) = write_back_slowly(world, true, false).await;
+        let _hung = world.trouble(Trouble::Guest);
+        assert!(!ask_for(world, &name, &guest, seconds(50)).await.contains(&false));
+        assert!(ask_for(world, &name, &guest, seconds(40)).await.ends_with(&[false; 3]));
+        world.call(Ask::Reboot.forced(&name)).await.expect("no guest can refuse that");
+        count(world, &name).await.expect("its new guest is well");
+    });
 }
 
-fn write_back_slowly(is_sync_hung: bool) {
-    scenario_times(2, one_host(), async |world| {
-        let (name, guest) = running_machine(world).await;
-        if is_sync_hung {
-            guest.cache(Work::Disk, 1, seconds(1_000_000));
-        }
-        guest.write_files(FileWriter {
-            count: 20,
-            interval: seconds(3),
-            lag: seconds(90),
-            ..FLOOD
+async fn write_back_slowly(
+    world: &World,
+    is_sync_hung: bool,
+    parks: bool,
+) -> (Name, Arc<SimGuest>) {
+    let (name, guest) = running_machine(world).await;
+    if is_sync_hung {
+        guest.cache(Work::Disk, 1, FOR_EVER);
+    }
+    if !parks {
+        guest.never_park();
+    }
+    guest.write_files(FileWriter { count: 20, interval: seconds(3), lag: seconds(90), ..FLOOD });
+    (name, guest)
+}
+
+/// Has a machine's requests do `work` for so long, whether or not they are answered.
+async fn try_for(world: &World, name: &Name, work: Work, length: Duration) -> Vec<bool> {
+    let (began, mut answered) = (world.now(), Vec::new());
+    while world.now() - began < length {
+        answered.push(world.call(Ask::Request(work).of(name)).await.is_ok());
+        world.pass_ms(1000).await;
+    }
+    answered
+}
+
+#[test]
+fn memory_that_has_the_only_copy_of_old_files_outlasts_a_late_disk_its_own_age_and_its_guest() {
+    for is_host_killed in [true, false] {
+        scenario_times(2, Setup { hosts: 3, ..one_host() }, async |world| {
+            let ((name, guest), _hung) =
+                (running_machine(world).await, world.trouble(Trouble::Guest));
+            guest.cache(Work::Disk, 1, FOR_EVER);
+            assert!(!try_for(world, &name, Work::Disk, seconds(100)).await.contains(&false));
+            guest.never_park();
+            assert!(try_for(world, &name, Work::Disk, seconds(90)).await.ends_with(&[false; 2]));
+            match is_host_killed {
+                true => assert!(world.kill(&owner_and_others(world, &name).0)),
+                false => guest.crash(),
+            }
+            assert!(try_for(world, &name, Work::ReadAll, seconds(15)).await.ends_with(&[true]));
+            assert_eq!(world.oracle().counted("boots"), 1);
         });
-        assert!(!ask_for(world, &name, &guest, seconds(130)).await.contains(&false));
+    }
+}
+
+#[test]
+fn a_guest_that_never_syncs_stops_answering_if_a_write_to_its_volume_could_void_its_memory() {
+    scenario_times(2, one_host(), async |world| {
+        let name = &machine_with_files(world, true, 0).await;
+        let _hung = world.trouble(Trouble::Guest);
+        world.guests()[0].cache(Work::Disk, 1, FOR_EVER);
+        let answered = try_for(world, name, Work::Count, seconds(90)).await;
+        assert!(answered.starts_with(&[true; 45]) && answered.ends_with(&[false; 2]));
     });
+}
+
+async fn machine_with_files(world: &World, has_volume: bool, idle_timeout_ms: u64) -> Name {
+    let (machine, volume) = (name("m"), has_volume.then(|| name("v")));
+    if let Some(volume) = &volume {
+        world.call(Ask::CreateVolume.of(volume)).await.expect("all is well");
+    }
+    let settings = Settings { volume, idle_timeout_ms, ..Settings::default() };
+    world.call(Ask::Create { settings, is_named: true }.of(&machine)).await.expect("it is free");
+    world.call(Ask::Request(Work::Disk).of(&machine)).await.expect("all is well");
+    machine
+}
+
+/// L1062. The oracle judges the files, at the answer and at each commit.
+#[test]
+fn files_that_a_crash_has_left_in_memory_are_safe_by_the_next_answer_and_so_are_the_processes() {
+    for (has_volume, work) in [(true, Work::Volume), (true, Work::Disk), (false, Work::Disk)] {
+        scenario_times(3, Setup { hosts: 3, ..one_host() }, async |world| {
+            let name = &machine_with_files(world, has_volume, 600_000).await;
+            // A file is written during each sync, so a periodic flush leaves one in the cache.
+            world.guests()[0].keep_caching(Work::Disk, 1, seconds(1));
+            while world.oracle().memory_saved_at(name).is_none() {
+                count(world, name).await.expect("all is well");
+                world.pass_ms(200).await;
+            }
+            world.kill(&owner_and_others(world, name).0);
+            world.pass_ms(120_000).await;
+            let began = world.now();
+            world.call(Ask::Request(work).of(name)).await.expect("all is well");
+            assert!(world.now() - began < seconds(2));
+            let is_resumed = crate::flushing::outlives_its_host(world, name).await;
+            assert!(is_resumed || work == Work::Volume);
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_has_slept_for_an_hour_answers_with_no_commit() {
+    for has_volume in [true, false] {
+        scenario_times(1, one_host(), async |world| {
+            let name = &machine_with_files(world, has_volume, 1000).await;
+            // It wakes both before and after it has come to lie dormant.
+            for asleep_s in [59, 3600] {
+                world.executor.sleep(seconds(asleep_s)).await;
+                let _away = world.break_bucket(bucket(None, Symptom::SwallowedLogWrites));
+                let began = world.now();
+                count(world, name).await.expect("all is well");
+                assert!(world.now() - began < Duration::from_millis(100));
+            }
+        });
+    }
 }

@@ -385,22 +385,3 @@ fn a_guest_that_a_move_took_unparked_answers_only_once_no_crash_could_resume_tha
         });
     }
 }
-
-/// P1592.
-#[test]
-#[should_panic(expected = "its answers are withheld after the move")]
-fn known_bug_a_guest_that_never_parks_answers_soon_after_a_move() {
-    scenario_times(1, Setup { flushes_memory: true, ..hosts(3) }, async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        let owner = owner_and_others(world, name).0;
-        world.guests()[0].never_park();
-        *world.no_guest_parks.lock() = true;
-        world.drain(&owner, true).await;
-        assert!(world.until(seconds(60), || !is_on(world, name, &owner)).await);
-        let (_hung, moved) = (world.trouble(Trouble::Guest), world.now());
-        while count(world, name).await.is_err() {
-            assert!(world.now() - moved < seconds(10), "its answers are withheld after the move");
-            world.pass_ms(200).await;
-        }
-    });
-}

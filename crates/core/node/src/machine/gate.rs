@@ -408,6 +408,13 @@ impl Permit {
 
     /// The outcome of a request that may have reached the guest, and was cut off.
     pub fn unanswered(&self) -> RouteError {
+        let RequestGate { closed, spaces, .. } = &*self.gate;
+        if !closed.is_cancelled() && self.claim.lease.is_live() && !spaces.disk.recovery.is_recent()
+        {
+            let why = "the machine's answers are held until it can be saved, which is waiting for the \
+                       bucket or for its guest. If that has hung, reboot the machine with `force`";
+            return RouteError::Failed(Code::Interrupted.because(why));
+        }
         self.gate.suspension.check_retry(Code::Interrupted).err().unwrap_or(RouteError::Unanswered)
     }
 

@@ -12,13 +12,11 @@ use roost_fence::lease::Lease;
 use roost_fence::record::Record;
 use roost_types::egress::Egress;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Env, Epoch, Instant, Life, Name, Profile, Settings};
+use roost_types::{Env, Epoch, Life, Name, Profile, Settings};
 
 use super::disks::RootDisk;
 use super::last_rules::LastRules;
-use super::memory_age::MemoryAge;
 use crate::host::Host;
-use crate::tuning::machine::{EXPIRE_MEMORY_AFTER, MAX_MEMORY_AGE, OVERDUE_AFTER, WRITE_BACK_LAG};
 
 /// A machine's last commit, for as long as this host owns it.
 pub(super) type LastCommit = Arc<Mutex<Option<Arc<Record>>>>;
@@ -41,7 +39,6 @@ pub(super) struct Ownership {
     pub record: LastCommit,
     /// The profile when this began. Only the fields that never change may be read from it.
     pub profile: Arc<Profile>,
-    pub memory_age: Arc<MemoryAge>,
     /// Set *before* the write that ends this is sent.
     pub is_over: AtomicBool,
 }
@@ -82,40 +79,7 @@ impl Ownership {
     /// Whether bytes that a guest with this root disk has *already* produced may leave the host
     /// now, under `claim`.
     pub fn is_clear(&self, claim: &Claim, disk: &RootDisk) -> bool {
-        !self.is_over.load(SeqCst)
-            && claim.lease.is_live()
-            && !disk.is_overdue(self.env.now())
-            && !self.are_files_overdue(&claim.lease, disk)
-            && !self.is_memory_overdue(&claim.lease)
-            && !self.memory_age.could_repeat()
-    }
-
-    /// Whether a crash could lose a file that is older than was promised. In an outage that is being
-    /// ridden out, the guest's own lag counts as far as the ride-out leaves time for it.
-    fn are_files_overdue(&self, lease: &Lease, disk: &RootDisk) -> bool {
-        let now = self.env.now();
-        disk.files_unsaved_since(now).is_some_and(|due| {
-            let is_outage = lease.renewed_at() + WRITE_BACK_LAG < due + EXPIRE_MEMORY_AFTER;
-            let lag = if is_outage { self.memory_age.lag_in_outage } else { WRITE_BACK_LAG };
-            now + lag >= due + MAX_MEMORY_AGE
-        })
-    }
-
-    /// Whether a crash could resume memory that is older than was promised: the record's, or that of
-    /// a capture which may land at any moment. An outage that began before that memory was due to
-    /// expire is ridden out for as long as the promise allows.
-    fn is_memory_overdue(&self, lease: &Lease) -> bool {
-        let is_old = |since: Instant| {
-            let is_outage = lease.renewed_at() < since + EXPIRE_MEMORY_AFTER;
-            self.env.now() >= since + if is_outage { MAX_MEMORY_AGE } else { OVERDUE_AFTER }
-        };
-        let is_resumable = |record: &Arc<Record>| {
-            record.machine().is_some_and(|machine| machine.saved.resume.is_some())
-        };
-        // A capture is forgotten only once the record has it, so that is looked at last.
-        self.memory_age.uncaptured_since().is_some_and(is_old)
-            || self.memory_age.unsaved_since().is_some_and(is_old)
-                && self.record.lock().as_ref().is_some_and(is_resumable)
+        !self.is_over.load(SeqCst) && claim.lease.is_live() && disk.recovery.is_recent()
     }
 
     /// Waits until such bytes may leave, through a lapse of the lease or a late flush. Returns

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_fence::tuning::renewal_interval;
 use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::{
-    MAX_RIDE_OUT, PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
+    PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
 };
 
 use super::routing::NETWORK_DELAY;
@@ -144,13 +144,32 @@ pub const OVERDUE_WINDOW: Duration =
 /// [`OVERDUE_WINDOW`], a guest counts as starved after this long already.
 pub const OVERDUE_CHECK_INTERVAL: Duration = fraction(OVERDUE_WINDOW, 2, 3);
 
-// Disks.
+// The recovery point. `journal/decisions/recovery-point.md` has the reasons.
 
-/// How old a write to the root disk may get before a flush begins.
+/// A guest syncs once its last sync is this old, and a flush begins once a write or that sync is.
 pub const FLUSH_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 3);
-/// How old such a write may get before its machine stops answering. The rest of the promised age is
-/// slack for clocks that run at different rates.
-pub const OVERDUE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 11, 12);
+/// A root disk with a write this old no longer waits for memory. Memory this old is flushed in any case.
+pub const FLUSH_LATE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
+/// Once the recovery point is this old, a flush does without staging and its rate limit.
+pub const FLUSH_URGENT_AFTER: Duration = fraction(PROMISED_DISK_AGE, 2, 3);
+/// Once it is this old, no answer leaves. The rest of the promised age is for clocks that run slow.
+pub const MAX_RECOVERY_AGE: Duration = fraction(PROMISED_DISK_AGE, 29, 30);
+/// Saved memory is given up in time for the commit that says so, and a crash would then boot the machine.
+pub const EXPIRE_MEMORY_AFTER: Duration = MAX_RECOVERY_AGE.saturating_sub(IDLE_PAUSE_TIMEOUT);
+
+const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), FLUSH_LATE_AFTER));
+const _: () =
+    assert!(is_shorter(FLUSH_URGENT_AFTER.saturating_add(REQUEST_DEADLINE), EXPIRE_MEMORY_AFTER));
+
+/// How old the recovery point may be when a flush falls due, if it is to stay recent through an outage that
+/// a host with this `ride_out` has to answer through. A flush needs a tick, and a second to land.
+pub fn flush_before_outage(ride_out: Duration) -> Duration {
+    let outage = ride_out.saturating_sub(renewal_interval(ride_out));
+    MAX_RECOVERY_AGE.saturating_sub(outage + MAX_TICK_INTERVAL + Duration::from_secs(1))
+}
+
+// Volumes.
+
 /// A commit begins early once this many pages of a volume are held in memory.
 pub const COMMIT_AT_PAGES: usize = 64 * PAGES_PER_MIB as usize;
 /// A volume is stalled once one commit has taken this long, which is ten usual writes.
@@ -158,73 +177,14 @@ pub const VOLUME_STALLED_AFTER: Duration = Duration::from_millis(500);
 /// A volume's commits are hurried for this long after a write has had to wait for one.
 pub const HURRY_FOR: Duration = Duration::from_secs(1);
 
-// A machine stops answering before the promise would be broken, and a flush begins well before
-// that.
-const _: () = assert!(is_shorter(OVERDUE_AFTER, PROMISED_DISK_AGE));
-const _: () = assert!(is_shorter(FLUSH_AFTER.saturating_add(MAX_TICK_INTERVAL), OVERDUE_AFTER));
-
-// Files in a guest's cache. `journal/decisions/cached-files.md` has the reasons.
-
-/// Within how long a guest that is not held back has a file on its disk: 4 s for write-back, and then
-/// 5 s for the journal.
-pub const WRITE_BACK_LAG: Duration = Duration::from_secs(10);
-/// A guest is asked to sync once its writes have been held back for this long.
-pub const SYNC_BACKLOG_AFTER: Duration = Duration::from_secs(5);
-/// It is asked this often in any case.
-pub const SYNC_INTERVAL: Duration = Duration::from_secs(20);
-
-// The files of a guest that writes nothing back by itself are flushed within the minute.
-const _: () = assert!(is_shorter(
-    SYNC_INTERVAL.saturating_add(MAX_TICK_INTERVAL).saturating_add(FLUSH_ALONE_AFTER),
-    MAX_MEMORY_AGE
-));
-// A guest that is never held back has its files saved well before its machine would stop answering.
-const _: () = assert!(is_shorter(
-    FLUSH_ALONE_AFTER.saturating_add(MAX_TICK_INTERVAL).saturating_add(WRITE_BACK_LAG),
-    MAX_MEMORY_AGE
-));
-
 // Flushes that save memory too. `journal/decisions/flushing-memory.md` has the measurements.
 
-/// How old saved memory may get before a flush begins, even if the root disk has not changed.
-pub const FLUSH_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
-/// How old it may get before its machine stops answering, even in an outage that is ridden out.
-pub const MAX_MEMORY_AGE: Duration = fraction(PROMISED_DISK_AGE, 29, 30);
-
-/// How old a guest's work may be when its flush falls due, if it is not to get too old in an outage that a
-/// host with this `ride_out` has to answer through. A flush needs a tick, and a second to land.
-fn age_before_outage(ride_out: Duration) -> Duration {
-    let outage = ride_out.saturating_sub(renewal_interval(ride_out));
-    MAX_MEMORY_AGE.saturating_sub(outage + MAX_TICK_INTERVAL + Duration::from_secs(1))
-}
-
-/// How much of [`WRITE_BACK_LAG`] fits in that age. No host flushes more often than the longest ride-out needs.
-pub fn lag_in_outage(ride_out: Duration) -> Duration {
-    age_before_outage(ride_out).saturating_sub(age_before_outage(MAX_RIDE_OUT)).min(WRITE_BACK_LAG)
-}
-
-/// [`FLUSH_MEMORY_AFTER`], or sooner if memory or files would otherwise get too old in such an outage.
-pub fn flush_memory_after(ride_out: Duration) -> Duration {
-    (age_before_outage(ride_out) - lag_in_outage(ride_out)).min(FLUSH_MEMORY_AFTER)
-}
-
-/// Once memory that a crash would resume is this old, it is captured without staging or rate limit.
-pub const CAPTURE_AT_ONCE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 2, 3);
-/// Once it is this old it expires, and a crash would boot the machine. The rest of the promised age
-/// is for the commit that says so.
-pub const EXPIRE_MEMORY_AFTER: Duration = fraction(PROMISED_DISK_AGE, 13, 15);
-/// A root disk waits for the memory until its oldest unflushed write is this old. It is then flushed alone.
-pub const FLUSH_ALONE_AFTER: Duration = fraction(PROMISED_DISK_AGE, 1, 2);
 /// About the most memory that is copied from a running guest at a time, to be staged.
 pub const MEMORY_STEP_PAGES: usize = COMMIT_AT_PAGES;
 /// About the most memory in a flush that cannot wait for staging, as one that a client asks for.
 pub const MAX_URGENT_FLUSH_PAGES: usize = 4 * COMMIT_AT_PAGES;
 /// How much of one machine's memory is flushed in a second, in the long run.
 pub const FLUSHED_PAGES_PER_S: u32 = 16 * PAGES_PER_MIB as u32;
-/// What a machine has not used of that rate in this long, it may use at once.
-pub const FLUSH_BURST: Duration = Duration::from_secs(16);
-/// How long memory is left alone after it has changed faster than it could be flushed.
-pub const OUTRUN_REST: Duration = PROMISED_DISK_AGE;
 /// Memory is saved only once the volume has had no write for this long. The next one voids it.
 pub const VOLUME_QUIET_FOR: Duration = Duration::from_secs(2);
 /// A flush lets each request that is in the guest finish, unless it has been there for this long.
@@ -233,14 +193,6 @@ pub const FLUSH_GRACE: Duration = Duration::from_millis(250);
 pub const SNAPSHOT_GRACE: Duration = Duration::from_secs(2);
 /// How long a guest has to pause for a flush. New requests wait meanwhile.
 pub const FLUSH_PAUSE_TIMEOUT: Duration = fraction(REQUEST_DEADLINE, 1, 4);
-
-const _: () = assert!(is_shorter(FLUSH_AFTER, FLUSH_ALONE_AFTER));
-const _: () =
-    assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(IDLE_PAUSE_TIMEOUT), OVERDUE_AFTER));
-const _: () = assert!(is_shorter(FLUSH_MEMORY_AFTER, CAPTURE_AT_ONCE_AFTER));
-const _: () = assert!(is_shorter(CAPTURE_AT_ONCE_AFTER, EXPIRE_MEMORY_AFTER));
-const _: () = assert!(is_shorter(EXPIRE_MEMORY_AFTER, OVERDUE_AFTER));
-const _: () = assert!(is_shorter(OVERDUE_AFTER, MAX_MEMORY_AGE));
 
 // A machine's record, which is written whole at every sleep.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::is_shorter;
 
-use super::machine::{FLUSH_ALONE_AFTER, OVERDUE_AFTER};
+use super::machine::{FLUSH_LATE_AFTER, MAX_RECOVERY_AGE};
 
 const MIB: usize = PAGES_PER_MIB as usize;
 
@@ -72,11 +72,11 @@ const FLOOR_PAGES_PER_S: usize = 2 * MIB;
 const _: () = {
     let pages = 9 * 2 * MIN_STEP_PAGES + 9 * (MIN_BUDGET_PAGES + QUIET_RESERVE_PAGES) / 4;
     let wait = Duration::from_secs(pages.div_ceil(FLOOR_PAGES_PER_S) as u64);
-    assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(wait), OVERDUE_AFTER));
+    assert!(is_shorter(FLUSH_LATE_AFTER.saturating_add(wait), MAX_RECOVERY_AGE));
 };
 // A disk that is alone on the link lands in time, however wide that was until the disk fell due.
 const _: () = {
     let upload = Duration::from_secs(MAX_DISK_PAGES.div_ceil(FLOOR_PAGES_PER_S) as u64);
-    assert!(is_shorter(FLUSH_ALONE_AFTER.saturating_add(upload), OVERDUE_AFTER));
+    assert!(is_shorter(FLUSH_LATE_AFTER.saturating_add(upload), MAX_RECOVERY_AGE));
 };
 const _: () = assert!(2 * WRITE_PIECE_PAGES <= MIN_BUDGET_PAGES);

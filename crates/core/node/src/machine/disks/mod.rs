@@ -1,6 +1,5 @@
 //! What a guest reads and writes: its memory, its root disk and its volume.
 
-mod guest_cache;
 mod loan;
 mod retry;
 mod root;
@@ -18,6 +17,7 @@ pub use self::loan::Loan;
 pub use self::retry::{CommitError, Packed, pack};
 pub use self::root::{DiskPages, FrozenDisk, RootDisk};
 pub use self::volume::Volume;
+use crate::machine::recovery_point::RecoveryPoint;
 use crate::machine::services::Services;
 use crate::tuning::machine::{MAX_INLINE_DEVICE_BYTES, VOLUME_STALLED_AFTER};
 
@@ -45,7 +45,10 @@ impl Spaces {
         let shape = saved.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
         let disk_pages = u64::from(shape.disk_mib) * PAGES_PER_MIB;
         let disk = open(&saved.disk, disk_pages);
-        let disk = RootDisk::new(services.env.clone(), disk, services.uploads.account());
+        let (ride_out, has_volume) = (services.host.config.ride_out, settings.volume.is_some());
+        let recovery =
+            RecoveryPoint::new(services.env.clone(), ride_out, saved.resume.as_ref(), has_volume);
+        let disk = RootDisk::new(disk, services.uploads.account(), recovery);
         Self {
             shape,
             memory: open(&saved.memory, u64::from(shape.memory_mib) * PAGES_PER_MIB).with_patches(),
@@ -58,6 +61,7 @@ impl Spaces {
     /// Forgets the memory, and takes on the shape that `settings` have now.
     pub fn prepare_boot(&mut self, services: &Services, name: &Name, settings: &Settings) {
         let fresh = Self::open(services, name, settings, &Snapshot::default());
+        self.disk.recovery.note_booting();
         self.disk.space.grow(fresh.disk.space.pages());
         (self.shape, self.memory, self.devices) = (fresh.shape, fresh.memory, fresh.devices);
     }

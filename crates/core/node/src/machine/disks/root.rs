@@ -1,28 +1,25 @@
-//! The root disk, and how much of it a crash would lose.
+//! The root disk, and which of its writes are in the bucket.
 //!
 //! Its pages are uploaded in steps, which need not end at any moment that the guest has seen. Only a
 //! [`FrozenDisk`] is ever saved as the machine's disk, so the steps never pass one that is waiting.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use roost_chunks::{Frozen, InUse, Manifest, PageRun, Space};
 use roost_driver::{Disk, DiskError};
-use roost_types::{Env, Instant, PAGE_BYTES};
+use roost_types::PAGE_BYTES;
 
-use super::guest_cache::GuestCache;
-use crate::tuning::machine::{FLUSH_AFTER, FLUSH_ALONE_AFTER, OVERDUE_AFTER};
+use crate::machine::recovery_point::{DiskDate, RecoveryPoint};
 use crate::tuning::uploads::WRITE_PIECE_PAGES;
 use crate::uploads::DiskAccount;
 
 /// The root disk. Writes are acknowledged at once, and become durable with the next commit.
 pub struct RootDisk {
-    env: Env,
     pub(super) space: Space,
     pub account: DiskAccount,
-    pub cache: GuestCache,
+    pub recovery: Arc<RecoveryPoint>,
     unflushed: Mutex<Unflushed>,
     /// Held by the write that is waiting for the host's budget. The disk's others queue for this.
     waiting_write: tokio::sync::Mutex<()>,
@@ -34,10 +31,6 @@ struct Unflushed {
     writes: u64,
     /// How many of those are in the machine's saved disk.
     durable_writes: u64,
-    /// No write older than this is missing from the bucket.
-    since: Option<Instant>,
-    /// While there is such a write, the same for what the guest's cache was due to write.
-    files_since: Instant,
     /// Every [`FrozenDisk`] that may yet be committed, oldest first.
     moments: Vec<Weak<Moment>>,
 }
@@ -52,9 +45,7 @@ pub struct FrozenDisk {
 struct Moment {
     /// How many writes the disk had taken.
     writes: u64,
-    at: Instant,
-    /// It has all that the guest's cache was due to write before this.
-    files_at: Instant,
+    date: DiskDate,
     pages: Mutex<DiskPages>,
 }
 
@@ -73,16 +64,16 @@ impl Unflushed {
 }
 
 impl RootDisk {
-    pub(super) fn new(env: Env, space: Space, account: DiskAccount) -> Self {
+    pub(super) fn new(space: Space, account: DiskAccount, recovery: Arc<RecoveryPoint>) -> Self {
         let (unflushed, waiting_write) = Default::default();
-        Self { cache: GuestCache::new(env.clone()), env, space, account, unflushed, waiting_write }
+        Self { space, account, recovery, unflushed, waiting_write }
     }
 
     pub fn freeze(self: &Arc<Self>) -> FrozenDisk {
         let mut unflushed = self.unflushed.lock();
         let pages = Mutex::new(DiskPages::Frozen(self.space.freeze()));
-        let (writes, at) = (unflushed.writes, self.env.now());
-        let moment = Arc::new(Moment { writes, at, files_at: self.files_at(at), pages });
+        let (writes, date) = (unflushed.writes, self.recovery.date_disk());
+        let moment = Arc::new(Moment { writes, date, pages });
         unflushed.moments.retain(|moment| moment.strong_count() > 0);
         unflushed.moments.push(Arc::downgrade(&moment));
         FrozenDisk { disk: self.clone(), moment }
@@ -135,55 +126,13 @@ impl RootDisk {
     }
 
     pub fn is_dirty(&self) -> bool {
-        self.unflushed.lock().since.is_some()
+        self.recovery.dirty_since().is_some()
     }
 
-    /// When the oldest write that is not in the machine's saved disk was made.
-    pub fn dirty_since(&self) -> Option<Instant> {
-        self.unflushed.lock().since
-    }
-
-    /// Whether a moment has been frozen that has such a write.
+    /// Whether a moment has been frozen that has a write which the machine's saved disk lacks.
     pub fn is_being_flushed(&self) -> bool {
         let unflushed = self.unflushed.lock();
         unflushed.moments().any(|moment| moment.writes > unflushed.durable_writes)
-    }
-
-    pub fn needs_flush(&self, now: Instant) -> bool {
-        self.has_write_as_old_as(FLUSH_AFTER, now) || self.has_files_as_old_as(FLUSH_AFTER, now)
-    }
-
-    /// Whether its flush can no longer wait for the guest's memory.
-    pub fn needs_flush_at_once(&self, now: Instant) -> bool {
-        self.has_write_as_old_as(FLUSH_ALONE_AFTER, now)
-            || self.has_files_as_old_as(FLUSH_ALONE_AFTER, now)
-    }
-
-    /// Whether an answer given now could be followed by a loss of more than was promised.
-    pub fn is_overdue(&self, now: Instant) -> bool {
-        self.has_write_as_old_as(OVERDUE_AFTER, now)
-    }
-
-    fn has_write_as_old_as(&self, age: Duration, now: Instant) -> bool {
-        self.dirty_since().is_some_and(|since| now - since >= age)
-    }
-
-    /// The disk has all that the guest's cache was due to write before this.
-    fn files_at(&self, now: Instant) -> Instant {
-        self.cache.backlog_since(now).unwrap_or(now)
-    }
-
-    /// When the oldest file that the machine's saved disk lacks was due, if its guest has a cache.
-    pub fn files_unsaved_since(&self, now: Instant) -> Option<Instant> {
-        let unflushed = self.unflushed.lock();
-        let since = unflushed.since.map(|_| unflushed.files_since);
-        since.or_else(|| self.cache.backlog_since(now)).filter(|_| self.cache.exists())
-    }
-
-    /// Whether it has such a file, which a flush would save.
-    fn has_files_as_old_as(&self, age: Duration, now: Instant) -> bool {
-        let is_old = |since| now - since >= age && since < self.files_at(now);
-        self.files_unsaved_since(now).is_some_and(is_old)
     }
 
     /// Whether a write is waiting for the host's budget.
@@ -191,18 +140,9 @@ impl RootDisk {
         self.waiting_write.try_lock().is_err()
     }
 
-    /// Completes once the oldest write that is unflushed now is due to be flushed, if there is one.
-    pub async fn flush_due(&self) {
-        match self.dirty_since() {
-            Some(since) => self.env.sleep_until(since + FLUSH_AFTER).await,
-            None => std::future::pending().await,
-        }
-    }
-
     /// Waits until the host's budget has room for so many more `pages`.
     async fn admit(&self, pages: usize) {
         if !self.account.try_admit(self.pages_to_upload(), pages) {
-            let _held_back = self.cache.hold();
             let _first_of_this_disk = self.waiting_write.lock().await;
             self.account.admit(|| self.pages_to_upload(), pages).await;
         }
@@ -232,14 +172,17 @@ impl FrozenDisk {
         self.moment.writes < self.disk.unflushed.lock().durable_writes
     }
 
+    /// Whether it may be saved without memory, which drops the saved memory. If so, it has to be.
+    pub fn may_go_alone(&self) -> bool {
+        self.disk.recovery.let_disk_go_alone(&self.moment.date)
+    }
+
     /// Notes that this moment's contents are in the bucket.
     pub fn mark_durable(&self) {
-        let (mut unflushed, Moment { writes, at, files_at, .. }) =
-            (self.disk.unflushed.lock(), &*self.moment);
-        unflushed.durable_writes = unflushed.durable_writes.max(*writes);
-        unflushed.files_since = unflushed.files_since.max(*files_at);
-        unflushed.since =
-            unflushed.since.filter(|_| unflushed.writes > *writes).map(|since| since.max(*at));
+        let mut unflushed = self.disk.unflushed.lock();
+        unflushed.durable_writes = unflushed.durable_writes.max(self.moment.writes);
+        let has_every_write = unflushed.durable_writes == unflushed.writes;
+        self.disk.recovery.note_disk_saved(&self.moment.date, has_every_write);
     }
 }
 
@@ -259,10 +202,7 @@ impl Disk for RootDisk {
             self.admit(piece.len() / PAGE_BYTES).await;
             let mut unflushed = self.unflushed.lock();
             unflushed.writes += 1;
-            if unflushed.since.is_none() {
-                let now = self.env.now();
-                (unflushed.since, unflushed.files_since) = (Some(now), self.files_at(now));
-            }
+            self.recovery.note_write();
             self.space.write(first, piece);
             self.account.note_written(self.pages_to_upload());
         }

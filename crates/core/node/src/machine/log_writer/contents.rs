@@ -8,7 +8,7 @@ use roost_fence::record::{Resume, Snapshot};
 use roost_types::Platform;
 
 use crate::machine::disks::{DiskPages, FrozenDisk, Spaces, Volume};
-use crate::machine::memory_age::CapturedRuns;
+use crate::machine::recovery_point::CaptureDate;
 
 /// The pages that an entry saves.
 pub enum Contents {
@@ -31,7 +31,7 @@ pub struct Capture {
     pub resume: Resume,
     platform: Option<Platform>,
     pub(super) spaces: Spaces,
-    pub(super) runs: CapturedRuns,
+    pub(super) date: CaptureDate,
     pub(super) moment: Arc<Moment>,
     /// Whether this is the first capture since the guest booted.
     pub(super) is_first: bool,
@@ -53,7 +53,7 @@ pub struct Capture {
 impl Capture {
     pub fn new(
         spaces: &Spaces,
-        runs: CapturedRuns,
+        date: CaptureDate,
         resume: Resume,
         platform: Option<Platform>,
         is_first: bool,
@@ -67,7 +67,7 @@ impl Capture {
             resume,
             platform,
             spaces: spaces.clone(),
-            runs,
+            date,
             moment: Arc::default(),
             is_first,
             is_sleep: false,
@@ -137,7 +137,7 @@ impl Contents {
         }
     }
 
-    pub(super) fn disk(&self) -> Option<&FrozenDisk> {
+    pub fn disk(&self) -> Option<&FrozenDisk> {
         match self {
             Self::Disk(disk) => Some(disk),
             Self::All(capture) => Some(&capture.disk),
@@ -164,13 +164,14 @@ impl Contents {
         }
     }
 
-    pub(super) fn mark_durable(&self) {
+    /// Notes that its last entry has landed, and whether a crash would now resume memory.
+    pub(super) fn mark_durable(&self, is_resumable: bool) {
         match self {
             Self::None | Self::Staged(_) => {}
             Self::Disk(disk) => disk.mark_durable(),
             Self::All(capture) => {
                 capture.disk.mark_durable();
-                capture.runs.mark_durable();
+                capture.date.note_saved(is_resumable);
                 if capture.is_sleep {
                     capture.spaces.rest();
                 }

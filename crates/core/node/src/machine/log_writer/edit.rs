@@ -203,8 +203,9 @@ impl Edit {
         let (log, position) = (writer.log().name(), writer.last().next());
         let (mut snapshot, share) = share_for(machine, moment, id, copied_writes, log, position)?;
         // Its disk has all that was written before it was asked for. So a fork owes no sync, and
-        // is not woken for one when it is forked in its turn.
-        if let Some(resume) = &mut snapshot.resume {
+        // is not woken for one when it is forked in its turn. But one that has a volume may drop its
+        // memory by a write, after it has shown a client the files in that.
+        if let Some(resume) = snapshot.resume.as_mut().filter(|_| copied_writes.is_none()) {
             resume.is_unsynced = false;
         }
         let origin = shares::open(&mut machine.shares, share, machine.birth, writer);

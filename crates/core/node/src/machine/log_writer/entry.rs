@@ -62,7 +62,7 @@ impl WriterTask {
     /// Uploads a step of the root disk. The machine's saved disk stays as it is, and so does the
     /// memory that goes with it.
     pub(super) async fn stage_disk(&mut self, grant: Grant) -> Result<(), CommitError> {
-        let step = self.run().disk.step(grant.pages);
+        let step = self.disk().step(grant.pages);
         let mut entry = self.pack(Pages { memory: Vec::new(), disk: Some(&step) }, grant).await?;
         entry.upload.part = Part::StepOfDisk;
         self.append(entry, &Edit::None, "staging").await
@@ -120,7 +120,7 @@ impl WriterTask {
         }
         let edit = if detail.is_ok() { &job.edit } else { &Edit::None };
         self.append(entry, edit, job.contents.label()).await?;
-        job.contents.mark_durable();
+        job.contents.mark_durable(self.machine().saved.resume.is_some());
         if let (Some(snapshot), Contents::All(capture)) = (captured, &job.contents) {
             capture.moment.get_or_init(|| (snapshot, capture.disk.clone()));
         }
@@ -147,8 +147,9 @@ impl WriterTask {
         if capture.disk.is_overtaken() {
             saved.set_disk(later_disk);
         }
-        if !capture.runs.begin_commit(self.services.env.now()) {
-            saved.resume = None;
+        saved.resume.take_if(|_| capture.date.has_expired() && capture.disk.may_go_alone());
+        if saved.resume.is_some() {
+            capture.date.note_landing();
         }
         if capture.is_sleep {
             let status = self.status.get();
@@ -226,8 +227,11 @@ impl WriterTask {
         label: &'static str,
     ) -> Result<(), CommitError> {
         let Entry { mut machine, packed, disk, class, upload, ends_sleep, _turn } = entry;
-        let run = self.run.as_ref().filter(|_| !edit.ends_run());
-        let manifests = run.map(|run| run.disk.manifests(disk.as_ref())).unwrap_or_default();
+        let root = self.disk.as_ref().filter(|_| !edit.ends_run());
+        let manifests = root.map(|root| root.manifests(disk.as_ref())).unwrap_or_default();
+        let without_memory =
+            root.filter(|_| machine.saved.resume.is_none()).map(|it| it.recovery.clone());
+        without_memory.iter().for_each(|it| it.note_dropping_memory());
         machine.held = self.packs_to_hold(&machine.saved.disk, &manifests);
         machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
@@ -268,10 +272,11 @@ impl WriterTask {
                 let _ = self.services.env.timeout(MARK_TIMEOUT, marking).await;
             }
         }
+        without_memory.iter().for_each(|it| it.note_memory_dropped());
         if disk.is_some() {
-            self.run().disk.note_uploaded();
+            self.disk().note_uploaded();
         }
-        self.run.take_if(|_| edit.ends_run());
+        self.disk.take_if(|_| edit.ends_run());
         Ok(())
     }
 

@@ -11,10 +11,10 @@ use roost_types::{Instant, PAGE_BYTES};
 use tokio::sync::{mpsc, oneshot};
 
 use super::contents::Moment;
-use super::{Contents, Edit, Reply, Run};
+use super::{Contents, Edit, Reply};
 use crate::admission::{CommitQueue, QueuedCommit, UploadPermit};
 use crate::calls::Report;
-use crate::machine::disks::FrozenDisk;
+use crate::machine::disks::{FrozenDisk, RootDisk};
 use crate::machine::services::Services;
 
 /// A commit that has been asked for. It may take several entries.
@@ -38,7 +38,7 @@ pub(super) struct Job {
 /// What the actor sends to the log writer.
 pub(super) enum Order {
     Commit(Box<Job>),
-    Follow(Run),
+    Follow(Arc<RootDisk>),
     Pack(oneshot::Sender<PackedWriter>),
 }
 
@@ -47,15 +47,15 @@ pub(super) struct Jobs {
     arriving: mpsc::UnboundedReceiver<Order>,
     /// Jobs that have been looked at and not yet taken. They come before those still arriving.
     waiting: VecDeque<Box<Job>>,
-    /// A run that has been announced, and that the writer has yet to follow.
-    next_run: Option<Run>,
+    /// A root disk that has been announced, and that the writer has yet to follow.
+    next_disk: Option<Arc<RootDisk>>,
     /// Who is waiting for a copy of the writer.
     pub wants_writer: Option<oneshot::Sender<PackedWriter>>,
 }
 
 impl Jobs {
     pub fn new(arriving: mpsc::UnboundedReceiver<Order>) -> Self {
-        Self { arriving, waiting: VecDeque::new(), next_run: None, wants_writer: None }
+        Self { arriving, waiting: VecDeque::new(), next_disk: None, wants_writer: None }
     }
 
     /// Waits for an order. This can be cut short. The task is dropped with the actor's end.
@@ -66,18 +66,18 @@ impl Jobs {
         }
     }
 
-    /// Looks at all the orders that have arrived, and returns the new run if one has been announced.
-    pub fn take_orders(&mut self) -> Option<Run> {
+    /// Looks at all the orders that have arrived, and returns the new root disk if one has been announced.
+    pub fn take_orders(&mut self) -> Option<Arc<RootDisk>> {
         while let Ok(order) = self.arriving.try_recv() {
             self.file(order);
         }
-        self.next_run.take()
+        self.next_disk.take()
     }
 
     fn file(&mut self, order: Order) {
         match order {
             Order::Commit(job) => self.push(job),
-            Order::Follow(run) => self.next_run = Some(run),
+            Order::Follow(disk) => self.next_disk = Some(disk),
             Order::Pack(reply) => self.wants_writer = Some(reply),
         }
     }
@@ -136,9 +136,8 @@ impl Jobs {
                 biased;
                 later = self.receive() => later,
                 permit = &mut admitted => return permit,
-                () = capture.spaces.disk.flush_due() => break,
+                () = capture.spaces.disk.recovery.commit_due() => break,
                 () = capture.spaces.disk.account.until_asked() => break,
-                () = capture.runs.commit_due(env) => break,
             };
             if !later.is_sleep() {
                 self.waiting.push_front(later);

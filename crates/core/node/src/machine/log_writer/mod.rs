@@ -33,7 +33,6 @@ pub use self::edit::{
 };
 use self::jobs::{Job, Jobs, Order};
 use super::disks::{CommitError, RootDisk};
-use super::memory_age::MemoryAge;
 use super::status::StatusBoard;
 use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report, RouteError};
@@ -58,12 +57,6 @@ impl WakeOrder {
             keep_running(machine, wake.drops_timeout);
         }
     }
-}
-
-/// What the writer looks after between jobs, from one epoch's saved state until the next's.
-struct Run {
-    disk: Arc<RootDisk>,
-    memory_age: Arc<MemoryAge>,
 }
 
 /// Why the commits that the actor has queued will not be written.
@@ -120,7 +113,7 @@ impl LogWriter {
             wake_order: wake_order.clone(),
             writer,
             jobs: Jobs::new(arriving),
-            run: None,
+            disk: None,
             must_roll_back: false,
         };
         // The record of a machine that has lain dormant is no news.
@@ -145,10 +138,9 @@ impl LogWriter {
         }
     }
 
-    /// Names the root disk and the memory that later jobs are of. Call it whenever they have been
-    /// opened afresh.
-    pub fn follow(&self, disk: Arc<RootDisk>, memory_age: Arc<MemoryAge>) {
-        drop(self.orders.send(Order::Follow(Run { disk, memory_age })));
+    /// Names the root disk that later jobs are of. Call it whenever that has been opened afresh.
+    pub fn follow(&self, disk: Arc<RootDisk>) {
+        drop(self.orders.send(Order::Follow(disk)));
     }
 
     /// Has the next entry mark the machine to keep running, whatever that is written for. Returns `wake`,
@@ -270,8 +262,9 @@ struct WriterTask {
     wake_order: Arc<Mutex<WakeOrder>>,
     writer: Writer,
     jobs: Jobs,
-    /// There is none from a roll-back until the actor has opened the state that it went back to.
-    run: Option<Run>,
+    /// What the writer looks after between jobs. There is none from a roll-back until the actor has opened
+    /// the state that it went back to.
+    disk: Option<Arc<RootDisk>>,
     /// Once a commit has failed, nothing that builds on its pages may be saved or acknowledged.
     must_roll_back: bool,
 }
@@ -286,7 +279,7 @@ impl WriterTask {
                 match error {
                     CommitError::Fenced(_) => return,
                     // A tombstone is on its way, and no errand matters any more.
-                    CommitError::Abandoned => self.run = None,
+                    CommitError::Abandoned => self.disk = None,
                     _ => {}
                 }
                 continue;
@@ -362,14 +355,14 @@ impl WriterTask {
     }
 
     fn take_orders(&mut self) {
-        if let Some(run) = self.jobs.take_orders() {
-            self.status.progress.set_disk(&run.disk.account);
-            self.run = Some(run);
+        if let Some(disk) = self.jobs.take_orders() {
+            self.status.progress.set_disk(&disk.account);
+            self.disk = Some(disk);
         }
     }
 
-    fn run(&self) -> &Run {
-        self.run.as_ref().expect("the actor names a root disk before it queues any of its pages")
+    fn disk(&self) -> &RootDisk {
+        self.disk.as_ref().expect("the actor names a root disk before it queues any of its pages")
     }
 
     fn machine(&self) -> &Machine {

@@ -128,10 +128,14 @@ impl WriterTask {
     /// Whether a root disk is due, which the last entry of `job` would not save. That entry may take as long
     /// as any other step.
     fn would_hold_up_a_disk(&self, job: &Job) -> bool {
-        let now = self.services.env.now();
         job.contents.disk().is_none_or(FrozenDisk::is_durable)
-            && self.run.as_ref().is_some_and(|run| run.disk.needs_flush_at_once(now))
-            && self.jobs.disk_to_go_ahead(Some(job)).is_some()
+            && self.late_disk(Some(job)).is_some()
+    }
+
+    /// The root disk that has to be saved ahead of its job, while `job` is under way.
+    fn late_disk<'a>(&'a self, job: Option<&'a Job>) -> Option<&'a FrozenDisk> {
+        self.disk.as_ref().filter(|disk| disk.recovery.is_disk_late())?;
+        self.jobs.disk_to_go_ahead(job).filter(|disk| disk.may_go_alone())
     }
 
     /// Runs errands until a job has been queued.
@@ -166,13 +170,13 @@ impl WriterTask {
             _ => TurnClass::Memory,
         };
         let handicap = HANDICAP_PER_PAGE * u32::try_from(pages).unwrap_or(u32::MAX);
-        let is_hurried = self.run.as_ref().is_some_and(|run| run.memory_age.expires_at().is_some());
+        let is_hurried = self.disk.as_ref().is_some_and(|it| it.recovery.is_memory_ageing());
         Need { class, pages, rank: job.queued_at + handicap, is_awaited, is_hurried }
     }
 
     /// The disk with the oldest write goes first.
     fn need_of_disk(&self, pages: usize, is_awaited: bool) -> Need {
-        let rank = self.run().disk.dirty_since().unwrap_or_else(|| self.services.env.now());
+        let rank = self.disk().recovery.dirty_since().unwrap_or_else(|| self.services.env.now());
         Need { class: TurnClass::Disk, pages, rank, is_awaited, is_hurried: false }
     }
 
@@ -186,25 +190,17 @@ impl WriterTask {
 
     /// The most pressing errand, while `job` is under way.
     fn errand(&self, job: Option<&Job>) -> Option<Errand> {
-        let run = self.run.as_ref().filter(|_| !self.must_roll_back)?;
-        let now = self.services.env.now();
-        if run.disk.needs_flush_at_once(now)
-            && let Some(disk) = self.jobs.disk_to_go_ahead(job)
-        {
+        let root = self.disk.as_ref().filter(|_| !self.must_roll_back)?;
+        if let Some(disk) = self.late_disk(job) {
             return Some(Errand::Flush(disk.clone()));
         }
-        if self.memory_expires_at().is_some_and(|at| now >= at)
+        // Without a live lease the guest answers nothing, so its memory falls no further behind its answers.
+        if root.recovery.memory_expires_at().is_some_and(|at| self.services.env.now() >= at)
             && self.services.lease.read().is_live()
         {
             return Some(Errand::ExpireMemory);
         }
-        run.disk.account.is_asked().then_some(Errand::StageDisk)
-    }
-
-    /// When memory that a crash would resume gets too old. Without a live lease the guest answers
-    /// nothing, so it then falls no further behind the answers.
-    fn memory_expires_at(&self) -> Option<Instant> {
-        self.run.as_ref()?.memory_age.expires_at().filter(|_| self.machine().saved.resume.is_some())
+        root.account.is_asked().then_some(Errand::StageDisk)
     }
 
     /// Writes one entry for the `errand` if it has its turn, and says whether it did.
@@ -220,7 +216,7 @@ impl WriterTask {
         let unsaved_weight = match &errand {
             Errand::Flush(disk) => disk.unsaved_weight(),
             Errand::ExpireMemory => 0,
-            Errand::StageDisk => self.run().disk.pages_to_upload(),
+            Errand::StageDisk => self.disk().pages_to_upload(),
         };
         let need = self.need_of_disk(unsaved_weight, false);
         let Some(pages) = place.pages_for(&need, self) else { return Ok(false) };
@@ -237,21 +233,21 @@ impl WriterTask {
 
     /// Waits for something that may call for an errand, or change what a job needs.
     async fn until_news(&mut self) {
-        let (env, memory_expires_at) = (&self.services.env, self.memory_expires_at());
-        let (now, run) = (env.now(), self.run.as_ref().filter(|_| !self.must_roll_back));
+        let env = &self.services.env;
+        let (now, disk) = (env.now(), self.disk.as_ref().filter(|_| !self.must_roll_back));
         let of_the_run = async {
-            let Some(run) = run else { return pending().await };
+            let Some(disk) = disk else { return pending().await };
             // A disk that is queued may fall due.
-            let review_at = run.disk.is_being_flushed().then(|| now + REVIEW_INTERVAL);
-            let times = [review_at, memory_expires_at];
+            let review_at = disk.is_being_flushed().then(|| now + REVIEW_INTERVAL);
+            let times = [review_at, disk.recovery.memory_expires_at()];
             let timer = async {
                 let Some(at) = times.into_iter().flatten().min() else { return pending().await };
                 env.sleep_until(at.max(now + SHORT_PAUSE)).await;
             };
             tokio::select! {
                 biased;
-                () = run.disk.account.asked() => {}
-                () = run.memory_age.run_begun() => {}
+                () = disk.account.asked() => {}
+                () = disk.recovery.changed() => {}
                 () = timer => {}
             }
         };

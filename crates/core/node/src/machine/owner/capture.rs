@@ -285,8 +285,9 @@ impl Owner<'_> {
         let mut resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
         resume.is_unparked = !is_parked;
         let is_first = std::mem::take(&mut self.run().has_new_memory);
-        let runs = self.ownership.memory_age.capture(self.env.now());
-        Ok((Capture::new(&self.spaces, runs, resume, save.gate.guest.platform(), is_first), pause))
+        let runs_on = matches!(save.purpose, SaveFor::Flush | SaveFor::Snapshot);
+        let date = self.recovery().capture(!runs_on && !save.is_hung);
+        Ok((Capture::new(&self.spaces, date, resume, save.gate.guest.platform(), is_first), pause))
     }
 
     /// Returns the guest's device state, and whether it has parked as well as it can.
@@ -326,7 +327,7 @@ impl Owner<'_> {
 
     /// Lets the guest run on. The actor does not wait, since a guest may be slow at this too.
     pub(super) fn resume(&self, gate: &RequestGate, pause: Pause) {
-        self.begin_run();
+        self.recovery().begin_run(&*gate.guest, self.env.now());
         let guest = gate.guest.clone();
         self.env.spawn(async move {
             tokio::select! {

@@ -5,9 +5,8 @@
 //! If much memory has changed it is first *staged*: uploaded in steps while the guest runs, as in a
 //! live migration. The root disk never waits long for that, and goes alone if it must.
 //!
-//! A crash must not resume memory that is over a minute old. So a guest that staging does not catch
-//! up with is captured whole, and if that cannot be done either, the log writer has its saved memory
-//! *expire*. If no commit lands in time, the machine stops answering, as it does for a late root disk.
+//! The machine's recovery point says when each is due. A guest that staging does not catch up with is
+//! captured whole, and if that cannot be done either, the log writer has its saved memory *expire*.
 
 use std::ops::ControlFlow::Continue;
 
@@ -16,57 +15,66 @@ use roost_types::Instant;
 use roost_types::tuning::REQUEST_DEADLINE;
 
 use super::capture::{Save, Uncaptured};
-use super::{Guest, Owner, Step, machine_of};
+use super::{Guest, Owner, Run, Step, machine_of};
 use crate::calls::{Report, RouteError};
+use crate::machine::disks::FrozenDisk;
 use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{
-    FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MAX_URGENT_FLUSH_PAGES, MEMORY_STEP_PAGES,
-    VOLUME_STALLED_AFTER,
+    FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, FLUSH_URGENT_AFTER, MAX_TICK_INTERVAL,
+    MAX_URGENT_FLUSH_PAGES, MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
 };
 
 impl Owner<'_> {
     /// Takes the next step of a periodic flush, if one is due.
     pub(super) async fn flush_if_due(&mut self, was_uploading: bool) -> Step {
-        self.replace_unparked_memory().await?;
         self.copy_ahead_of_move().await?;
+        self.settle();
         let is_uploading = was_uploading || self.context.status.commits.has_urgent_pages();
         let flushed = self.flush_step(is_uploading).await;
         self.end_save(flushed).await?;
-        let (now, is_resumable) = (self.env.now(), self.has_resumable_memory());
-        if let Guest::Running(run) = &mut self.guest
-            && is_resumable
-            && run.flushes.is_old(now)
-        {
-            run.tick_by(now + MAX_TICK_INTERVAL / 32);
+        let is_pressing = self.is_memory_urgent() || !self.recovery().is_recent();
+        if let (Guest::Running(run), true) = (&mut self.guest, is_pressing) {
+            run.tick_by(self.env.now() + MAX_TICK_INTERVAL / 32);
         }
         Continue(())
     }
 
     async fn flush_step(&mut self, is_uploading: bool) -> Result<(), Uncaptured> {
-        let (now, is_resumable) = (self.env.now(), self.has_resumable_memory());
+        let (now, recovery) = (self.env.now(), self.recovery().clone());
+        // The sleep that saves unparked memory may still be on its way.
+        if !self.context.status.commits.has_sleeps() && !self.has_saved_memory() {
+            recovery.note_cannot_repeat();
+        }
+        if !is_uploading && (recovery.could_repeat() || recovery.is_unknown()) {
+            self.flush_for_answers().await?;
+        }
+        let is_uploading = is_uploading || self.context.status.commits.has_urgent_pages();
         let save = self.new_save(SaveFor::Flush, now + REQUEST_DEADLINE);
-        let (save, disk) = (save.filter(|_| self.can_flush_memory()), self.spaces.disk.clone());
+        let (save, is_urgent) = (save.filter(|_| self.can_flush_memory()), self.is_memory_urgent());
         let Guest::Running(run) = &mut self.guest else { return Ok(()) };
         let is_volume_quiet = run.flushes.is_volume_quiet(now, self.spaces.volume_writes());
-        let is_urgent = is_resumable && run.flushes.is_urgent(now);
+        let is_urgent = is_urgent && run.flushes.may_hurry(now);
         let save = save.filter(|_| is_volume_quiet && (is_urgent || !run.flushes.is_resting(now)));
-        if !(disk.needs_flush(now) || save.is_some() && run.flushes.is_due(now)) {
+        let is_memory_due =
+            recovery.run_time() >= recovery.memory_interval() || run.flushes.is_staging();
+        let is_disk_late = recovery.is_disk_late();
+        if !(is_disk_late || recovery.is_disk_due() || save.is_some() && is_memory_due) {
             return Ok(());
         }
         // If the bucket delays one step, the next may be overdue as soon as that one lands.
         run.tick_by(now + MAX_TICK_INTERVAL / 32);
-        if is_uploading && !disk.needs_flush_at_once(now) {
+        let may_step = is_urgent || run.flushes.may_step(now);
+        let must_go_alone = is_disk_late || save.is_none() && !is_uploading;
+        let has_gone_alone = must_go_alone && self.flush_disk();
+        if has_gone_alone || is_uploading {
             return Ok(());
         }
-        let Some(save) = save.filter(|_| !disk.needs_flush_at_once(now)) else {
-            self.flush_disk();
+        // A guest cannot pause while it waits for a page, which the bucket may be slow to give.
+        let Some(save) = save.filter(|_| may_step && !self.spaces.is_being_read()) else {
             return Ok(());
         };
-        // A guest cannot pause while it waits for a page, which the bucket may be slow to give.
-        if !(is_urgent || run.flushes.may_step(now)) || self.spaces.is_being_read() {
-            return Ok(());
-        }
+        self.sync_briefly().await?;
         let max_pages = if is_urgent { MAX_URGENT_FLUSH_PAGES } else { MEMORY_STEP_PAGES };
         let contents = self.flush_memory(save, max_pages).await?;
         if is_urgent && matches!(contents, Contents::Staged(_)) {
@@ -76,29 +84,37 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Flushes a guest that was resumed unparked, since its answers and its traffic wait for that. If it never
-    /// parks, they wait until that memory is voided or expires.
-    async fn replace_unparked_memory(&mut self) -> Step {
-        let (now, age) = (self.env.now(), &self.ownership.memory_age);
-        let (Guest::Running(run), true) = (&mut self.guest, age.could_repeat()) else {
-            return Continue(());
-        };
-        run.tick_by(now + MAX_TICK_INTERVAL / 32);
-        let commits = &self.context.status.commits;
-        let is_due = run.owes_flush && run.flushes.may_step(now) && !commits.has_urgent_pages();
-        // The sleep that saves it may still be on its way.
-        if !commits.has_sleeps() && machine_of(&self.record()).saved.resume.is_none() {
-            age.note_expired();
-            return Continue(());
-        }
+    /// Flushes a guest whose answers and traffic wait for that since its resume. Either its memory was saved
+    /// unparked, or that has the only copy of some files, and a write to the volume would drop it.
+    async fn flush_for_answers(&mut self) -> Result<(), Uncaptured> {
+        let recovery = self.recovery().clone();
+        self.sync_briefly().await?;
+        let has_files = recovery.is_unknown() && recovery.synced_at().is_some();
+        let (now, Guest::Running(run)) = (self.env.now(), &self.guest) else { return Ok(()) };
+        let may_capture = run.flushes.may_step(now) && (has_files || recovery.could_repeat());
+        // A reply has it uploaded as what a client waits for.
+        let awaited = || Some(tokio::sync::oneshot::channel().0);
         let save = self.new_save(SaveFor::Flush, now + REQUEST_DEADLINE);
-        let Some(save) = save.filter(|_| is_due) else { return Continue(()) };
-        let flushed = self.flush_memory(save, MAX_URGENT_FLUSH_PAGES).await.map(|contents| {
-            self.run().owes_flush = matches!(contents, Contents::Staged(_));
-            // A reply has it uploaded as what a client waits for.
-            self.log_writer.submit(contents, Edit::None, Some(tokio::sync::oneshot::channel().0));
-        });
-        self.end_save(flushed).await
+        let flushed = match save.filter(|_| may_capture && self.flushes_memory()) {
+            Some(save) => self.flush_memory(save, MAX_URGENT_FLUSH_PAGES).await.map(Some),
+            None => Ok(None),
+        };
+        if has_files && !matches!(flushed, Ok(Some(Contents::All(_))) | Err(Uncaptured::Crashed)) {
+            self.flush_disk();
+        }
+        flushed?.into_iter().for_each(|it| self.log_writer.submit(it, Edit::None, awaited()));
+        self.settle();
+        Ok(())
+    }
+
+    /// Has the guest sync before a capture, so that the root disk would do without the memory too. A sync
+    /// that is slow goes on by itself.
+    async fn sync_briefly(&self) -> Result<(), RouteError> {
+        let Guest::Running(Run { syncs: Some(syncs), .. }) = &self.guest else { return Ok(()) };
+        if syncs.is_settled() {
+            return Ok(());
+        }
+        self.step(Phase::Saving(SaveFor::Flush, SaveStep::Syncing), syncs.settle()).await
     }
 
     /// Commits the guest's whole state while its host's lease is at risk, so that a host which takes
@@ -119,20 +135,19 @@ impl Owner<'_> {
         self.end_save(saved).await
     }
 
-    /// Whether a guest that flushes its memory runs, and a crash could resume older memory.
-    fn has_resumable_memory(&self) -> bool {
-        self.flushes_memory() && machine_of(&self.record()).saved.resume.is_some()
+    fn has_saved_memory(&self) -> bool {
+        machine_of(&self.record()).saved.resume.is_some()
+    }
+
+    /// Whether a crash could resume memory that is too old to wait for staging.
+    fn is_memory_urgent(&self) -> bool {
+        self.flushes_memory()
+            && self.has_saved_memory()
+            && self.recovery().run_time() >= FLUSH_URGENT_AFTER
     }
 
     pub(super) fn flushes_memory(&self) -> bool {
         self.gate().is_some_and(|gate| gate.guest.flushes_memory())
-    }
-
-    /// Notes that the guest is leaving its last capture behind.
-    pub(super) fn begin_run(&self) {
-        if self.flushes_memory() {
-            self.ownership.memory_age.begin_run(self.env.now());
-        }
     }
 
     /// A flush that a client has asked for. It does not wait for memory that must first be staged.
@@ -167,6 +182,9 @@ impl Owner<'_> {
         };
         // After a crash the machine must be no older than this flush.
         let lacks_memory = self.flushes_memory() && matches!(contents, Contents::Disk(_));
+        if lacks_memory && !contents.disk().is_some_and(FrozenDisk::may_go_alone) {
+            return self.fail_to_save(self.too_busy().into(), reply).await;
+        }
         let edit = if lacks_memory { Edit::ExpireMemory } else { Edit::None };
         self.log_writer.submit(contents, edit, Some(reply));
         staged.into_iter().for_each(|staged| self.log_writer.submit(staged, Edit::None, None));
@@ -231,20 +249,26 @@ impl Owner<'_> {
 
     /// Flushes the root disk of a guest that the owner is waiting for, if that is due.
     pub(super) fn flush_disk_if_due(&self) {
-        let (disk, now) = (&self.spaces.disk, self.env.now());
+        let recovery = self.recovery();
         // Its memory is probably about to be saved, so the disk waits for that while it can.
-        let is_due =
-            disk.needs_flush_at_once(now) || !self.flushes_memory() && disk.needs_flush(now);
+        let is_due = recovery.is_disk_late() || !self.flushes_memory() && recovery.is_disk_due();
         // A host that is leaving may be killed while it waits, and should then lose least.
         if is_due || self.context.machines.is_leaving() {
             self.flush_disk();
         }
     }
 
-    /// Queues the root disk alone, unless an earlier moment of it has yet to land.
-    fn flush_disk(&self) {
-        if self.spaces.disk.is_dirty() && !self.spaces.disk.is_being_flushed() {
-            self.log_writer.submit(Contents::Disk(self.spaces.disk.freeze()), Edit::None, None);
+    /// Queues the root disk alone, unless an earlier moment of it has yet to land. Returns false if the disk
+    /// must wait for the memory, which has the only copy of old files.
+    fn flush_disk(&self) -> bool {
+        if !self.spaces.disk.is_dirty() || self.spaces.disk.is_being_flushed() {
+            return true;
         }
+        let disk = self.spaces.disk.freeze();
+        let may_go = disk.may_go_alone();
+        if may_go {
+            self.log_writer.submit(Contents::Disk(disk), Edit::None, None);
+        }
+        may_go
     }
 }

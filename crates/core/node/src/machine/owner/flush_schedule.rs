@@ -1,19 +1,19 @@
-//! When a running guest's memory is flushed. There is no I/O here.
+//! How fast a running guest's memory may be flushed. There is no I/O here.
 
 use std::time::Duration;
 
 use roost_types::Instant;
+use roost_types::tuning::PROMISED_DISK_AGE;
 
 use crate::tuning::machine::{
-    CAPTURE_AT_ONCE_AFTER, FLUSH_BURST, FLUSHED_PAGES_PER_S, MAX_TICK_INTERVAL, OUTRUN_REST,
-    VOLUME_QUIET_FOR,
+    FLUSHED_PAGES_PER_S, MAX_TICK_INTERVAL, MAX_URGENT_FLUSH_PAGES, VOLUME_QUIET_FOR,
 };
 
+/// What a machine has not used of its rate in this long, it may use at once.
+const BURST: Duration =
+    Duration::from_secs(MAX_URGENT_FLUSH_PAGES as u64 / FLUSHED_PAGES_PER_S as u64);
+
 pub(super) struct FlushSchedule {
-    /// How old saved memory may get before a flush begins.
-    interval: Duration,
-    /// When the memory was last captured, or else when the guest began to run.
-    saved_at: Instant,
     /// When the rate limit will have its whole burst again.
     refilled_at: Instant,
     /// How many pages have been staged since the last capture or rest.
@@ -29,10 +29,8 @@ pub(super) struct FlushSchedule {
 }
 
 impl FlushSchedule {
-    pub fn new(now: Instant, volume_writes: u64, interval: Duration) -> Self {
+    pub fn new(now: Instant, volume_writes: u64) -> Self {
         Self {
-            interval,
-            saved_at: now,
             refilled_at: now,
             staged_pages: 0,
             rest_until: now,
@@ -42,19 +40,14 @@ impl FlushSchedule {
         }
     }
 
-    /// Whether the memory should be flushed even if the root disk need not be.
-    pub fn is_due(&self, now: Instant) -> bool {
-        now >= self.saved_at + self.interval || self.staged_pages > 0
+    /// Whether a flush has begun to stage memory, and has yet to capture it.
+    pub fn is_staging(&self) -> bool {
+        self.staged_pages > 0
     }
 
-    /// Whether the saved memory is too old to wait for staging.
-    pub fn is_old(&self, now: Instant) -> bool {
-        now >= self.saved_at + CAPTURE_AT_ONCE_AFTER
-    }
-
-    /// Whether to try for a whole capture now, whatever the rate limit says.
-    pub fn is_urgent(&self, now: Instant) -> bool {
-        self.is_old(now) && now >= self.retry_at && !self.has_too_much
+    /// Whether a flush that is urgent may try for a whole capture, whatever the rate limit says.
+    pub fn may_hurry(&self, now: Instant) -> bool {
+        now >= self.retry_at && !self.has_too_much
     }
 
     pub fn note_too_much(&mut self) {
@@ -67,7 +60,7 @@ impl FlushSchedule {
 
     /// Whether the rate limit allows another entry.
     pub fn may_step(&self, now: Instant) -> bool {
-        self.refilled_at <= now + FLUSH_BURST
+        self.refilled_at <= now + BURST
     }
 
     /// Looks at the volume, which has had this many `writes`, and says whether none is recent.
@@ -80,7 +73,7 @@ impl FlushSchedule {
 
     pub fn note_saved(&mut self, now: Instant, pages: usize) {
         self.spend(now, pages);
-        (self.saved_at, self.staged_pages, self.has_too_much) = (now, 0, false);
+        (self.staged_pages, self.has_too_much) = (0, false);
     }
 
     /// A guest that has had more staged than all its memory changes it faster than it is uploaded.
@@ -89,13 +82,13 @@ impl FlushSchedule {
         self.staged_pages += pages as u64;
         if self.staged_pages > memory_pages {
             metrics::counter!("roost_memory_flushes_outrun_total").increment(1);
-            (self.rest_until, self.staged_pages) = (now + OUTRUN_REST, 0);
+            (self.rest_until, self.staged_pages) = (now + PROMISED_DISK_AGE, 0);
         }
     }
 
     /// Each attempt holds requests up, so a guest that would not pause is not asked again at once.
     pub fn note_failure(&mut self, now: Instant) {
-        self.refilled_at = self.refilled_at.max(now + FLUSH_BURST + MAX_TICK_INTERVAL);
+        self.refilled_at = self.refilled_at.max(now + BURST + MAX_TICK_INTERVAL);
         self.retry_at = now + MAX_TICK_INTERVAL;
     }
 
@@ -108,14 +101,17 @@ impl FlushSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tuning::machine::{FLUSH_MEMORY_AFTER, MEMORY_STEP_PAGES};
+    use crate::tuning::machine::{FLUSH_LATE_AFTER, MEMORY_STEP_PAGES};
 
     /// How many pages are staged in ten minutes for a guest that is never caught up with.
     fn staged_in_vain(memory_pages: u64) -> u64 {
         let began = Instant::default();
-        let (mut schedule, mut staged) = (FlushSchedule::new(began, 0, FLUSH_MEMORY_AFTER), 0);
+        let (mut schedule, mut staged) = (FlushSchedule::new(began, 0), 0);
         for now in (0..6000).map(|tenth| began + Duration::from_millis(100 * tenth)) {
-            if schedule.is_due(now) && !schedule.is_resting(now) && schedule.may_step(now) {
+            if now >= began + FLUSH_LATE_AFTER
+                && !schedule.is_resting(now)
+                && schedule.may_step(now)
+            {
                 schedule.note_staged(now, MEMORY_STEP_PAGES, memory_pages);
                 staged += MEMORY_STEP_PAGES as u64;
             }

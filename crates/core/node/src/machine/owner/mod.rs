@@ -20,6 +20,7 @@ mod last_sync;
 mod make_room;
 mod offer;
 mod pause;
+mod periodic_sync;
 mod reasons;
 mod reclaim;
 mod roll_back;
@@ -47,16 +48,17 @@ use self::events::Event;
 use self::fence_volume::Unfenced;
 use self::flush_schedule::FlushSchedule;
 use self::offer::Offer;
+use self::periodic_sync::PeriodicSync;
 use self::roll_back::{Damage, Loss};
 use self::timer::Timer;
 use super::context::ActorContext;
 use super::disks::Spaces;
 use super::gate::RequestGate;
 use super::log_writer::{LogWriter, WriterFailure, checkpoint};
-use super::memory_age::MemoryAge;
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
 use super::phase::{Next, Phase, StartStep, WakeFor};
+use super::recovery_point::RecoveryPoint;
 use super::sealed;
 use super::status::Status;
 use crate::admission::{PausedGuest, WakeHistory};
@@ -122,13 +124,10 @@ struct Run {
     gate: Arc<RequestGate>,
     tick_at: Instant,
     has_new_memory: bool,
-    /// Whether it runs from unparked memory, and nothing has been queued to replace that.
-    owes_flush: bool,
     /// Whether the mark that has the next owner wake it has been queued.
     is_marked: bool,
     job: keep_running::Job,
     look_for_job_at: Instant,
-    sync_at: Instant,
     /// When a drain or an exit first tried to save it.
     leaving_since: Option<Instant>,
     flushes: FlushSchedule,
@@ -136,8 +135,8 @@ struct Run {
     work: Option<Box<waiting::Work>>,
     /// Set if it was thawed only because its host had no room to keep it paused.
     crowded_out: Option<Box<waiting::CrowdedOut>>,
-    /// See [`Owner::sync_backlogs`].
-    _backlog_syncs: Option<Task>,
+    /// Set if it has a cache.
+    syncs: Option<PeriodicSync>,
 }
 
 impl Run {
@@ -196,7 +195,7 @@ impl<'a> Owner<'a> {
             saved_ahead_at: Instant::default(),
             context,
         };
-        owner.log_writer.follow(owner.spaces.disk.clone(), owner.ownership.memory_age.clone());
+        owner.log_writer.follow(owner.spaces.disk.clone());
         volume.into_iter().for_each(|volume| owner.attach(volume));
         owner
     }
@@ -322,6 +321,10 @@ impl<'a> Owner<'a> {
         run
     }
 
+    fn recovery(&self) -> &Arc<RecoveryPoint> {
+        &self.spaces.disk.recovery
+    }
+
     fn status(&self) -> Status {
         self.context.status.get()
     }
@@ -391,7 +394,6 @@ fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
         life: machine_of(record).life(),
         record: context.status.last_commit.clone(),
         profile: machine_of(record).profile.clone(),
-        memory_age: MemoryAge::new(context.machines.host.config.ride_out),
         is_over: AtomicBool::new(false),
     })
 }

@@ -52,7 +52,7 @@ impl Owner<'_> {
             self.drop_paused_guest().await;
             return Ok(None);
         }
-        self.ownership.memory_age.note_resuming(resume);
+        self.recovery().note_resuming(resume);
         let (guest, disk_writes) = (paused.guest.clone(), self.spaces.disk_writes());
         // A guest with a volume may be slow only because it waits for that.
         let limit = if self.spaces.volume.is_some() { START_TIMEOUT } else { THAW_TIMEOUT };

@@ -68,6 +68,9 @@ impl Owner<'_> {
         let console = &self.context.status.console;
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         let must_run = self.note_crash();
+        // Saved memory that has the only copy of old files is worth more than the latest writes.
+        let disk = &self.spaces.disk;
+        let keeps_disk = keeps_disk && (!disk.is_dirty() || disk.freeze().may_go_alone());
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
             || self.roll_back(Contents::None, Edit::RollBack(None)).await.is_ok();
         let until = self.env.now() + DAMAGE_RETRY_AFTER;
@@ -116,7 +119,7 @@ impl Owner<'_> {
         };
         self.guest = Guest::Gone(saved.resume.clone());
         self.ownership = ownership(self.context, &record);
-        self.log_writer.follow(self.spaces.disk.clone(), self.ownership.memory_age.clone());
+        self.log_writer.follow(self.spaces.disk.clone());
         self.timer.load(&self.context.machines, &machine_of(&record).profile);
         let has_memory = if is_restore { Some(self.has_usable_memory().await) } else { None };
         Ok(Report { has_memory, ..report })

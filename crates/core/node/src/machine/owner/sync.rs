@@ -5,16 +5,15 @@
 //! its deadline, and is otherwise refused. A sync that outlasts its call goes on in the guest, which
 //! leaves less for the next.
 
-use roost_types::{Instant, Task};
+use roost_types::Instant;
 
+use super::Owner;
 use super::capture::{Save, Uncaptured, abandoned};
 use super::sync_progress::SyncProgress;
-use super::{Guest, Owner};
-use crate::machine::gate::RequestGate;
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{
     DEPART_UNSYNCED_AFTER, IDLE_PAUSE_TIMEOUT, MAX_SYNCED_CALLS, MOVE_UNSYNCED_AFTER,
-    SYNC_CHECK_INTERVAL, SYNC_INTERVAL, SYNC_STALLED_AFTER,
+    SYNC_CHECK_INTERVAL, SYNC_STALLED_AFTER,
 };
 
 /// How the wait for a sync has ended.
@@ -42,7 +41,7 @@ impl Owner<'_> {
         match self.step(Phase::Saving(purpose, step), waiting).await.map_err(abandoned)? {
             Waited::Done(done) => {
                 done.map_err(|error| self.uncaptured(error))?;
-                self.spaces.disk.cache.note_synced(began);
+                self.recovery().note_synced(began);
             }
             Waited::GivenUp if purpose != SaveFor::Idleness => save.is_hung = true,
             Waited::GivenUp | Waited::Stalled if self.spaces.holds_writes_back() => {
@@ -77,32 +76,6 @@ impl Owner<'_> {
             self.synced_calls.push_front((call, save.sync_began));
         }
         Ok(())
-    }
-
-    /// Has the guest sync now and then, since root may have slowed its kernel's write-back. Nothing waits for that.
-    /// In a guest that sleeps while it waits, a sync could pass for work.
-    pub(super) fn sync_if_due(&mut self) {
-        let (Guest::Running(run), now) = (&mut self.guest, self.env.now()) else { return };
-        if now >= run.sync_at && run.work.is_none() {
-            run.sync_at = now + SYNC_INTERVAL;
-            self.spaces.disk.cache.want_sync();
-        }
-    }
-
-    /// Has a guest that has a cache sync whenever that is due or its writes have long been held back, until the task is
-    /// dropped. Nothing else shows which of its files have reached the root disk.
-    pub(super) fn sync_backlogs(&self, gate: &RequestGate) -> Option<Task> {
-        let guest = gate.guest.has_caches().then(|| gate.guest.clone())?;
-        let (env, disk) = (self.env.clone(), self.spaces.disk.clone());
-        disk.cache.note_exists();
-        Some(self.env.spawn_owned(async move {
-            loop {
-                disk.cache.sync_due().await;
-                let began = env.now();
-                let Ok(()) = guest.flush_caches().await else { return };
-                disk.cache.note_synced(began);
-            }
-        }))
     }
 
     /// Waits for a `sync` that is due `by` then, which each of its steps puts off.

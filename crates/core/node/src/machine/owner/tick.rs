@@ -35,7 +35,6 @@ impl Owner<'_> {
         }
         drop(gate);
         self.flush_if_due(was_uploading).await?;
-        self.sync_if_due();
         self.look_for_job_if_due().await;
         Continue(())
     }

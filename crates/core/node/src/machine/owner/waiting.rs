@@ -18,7 +18,7 @@ use roost_types::Instant;
 use super::{Guest, Owner, machine_of};
 use crate::admission::PausedGuest;
 use crate::machine::gate::RequestGate;
-use crate::tuning::machine::{MIN_WORK_CPU_TIME, WORK_ONE_PART_IN};
+use crate::tuning::machine::{MAX_TICK_INTERVAL, MIN_WORK_CPU_TIME, WORK_ONE_PART_IN};
 
 /// How much a guest had done by some time.
 #[derive(Clone, Copy)]
@@ -26,11 +26,14 @@ pub(super) struct Work {
     at: Instant,
     traffic: u64,
     cpu_time: Duration,
+    syncs: [Option<Instant>; 2],
 }
 
 impl Work {
     fn has_grown_since(&self, earlier: &Self) -> bool {
-        let idling = MIN_WORK_CPU_TIME.max((self.at - earlier.at) / WORK_ONE_PART_IN);
+        // A sync that the host has asked for must not pass for work, however short the time around it is.
+        let least = if self.syncs == earlier.syncs { Duration::ZERO } else { MAX_TICK_INTERVAL };
+        let idling = MIN_WORK_CPU_TIME.max(least.max(self.at - earlier.at) / WORK_ONE_PART_IN);
         self.traffic != earlier.traffic || self.cpu_time > earlier.cpu_time + idling
     }
 }
@@ -74,11 +77,12 @@ impl Owner<'_> {
     /// Restarts the idle timeout if the guest has done more than wait since the last tick. No request
     /// may ever come for a guest that works by itself, so a crash must not leave it asleep.
     pub(super) fn note_work(&mut self) {
-        let Some(gate) = self.gate() else { return };
+        let Guest::Running(super::Run { gate, syncs, .. }) = &self.guest else { return };
         let work = self.connections_to_hold(gate).map(|connections| Work {
             at: self.env.now(),
             traffic: connections.traffic(),
             cpu_time: gate.guest.cpu_time().unwrap_or_default(),
+            syncs: syncs.as_ref().map(|it| it.stamp()).unwrap_or_default(),
         });
         let run = self.run();
         let earlier = std::mem::replace(&mut run.work, work.map(Box::new));

@@ -12,6 +12,7 @@ use roost_types::{Code, Drivers, Error, Instant};
 
 use super::flush_schedule::FlushSchedule;
 use super::keep_running::Job;
+use super::periodic_sync::PeriodicSync;
 use super::roll_back::Loss;
 use super::waiting::CrowdedOut;
 use super::{Guest, Owner, Run};
@@ -23,9 +24,7 @@ use crate::machine::log_writer::{Contents, Edit, preempted};
 use crate::machine::ownership::EgressGate;
 use crate::machine::phase::{Phase, StartStep, WakeFor};
 use crate::tuning::admission::START_PERMIT_TIME;
-use crate::tuning::machine::{
-    MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT, SYNC_INTERVAL,
-};
+use crate::tuning::machine::{MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT};
 
 type Woken = Result<Arc<RequestGate>, RouteError>;
 
@@ -121,8 +120,8 @@ impl Owner<'_> {
             if std::mem::take(&mut self.was_prefetched) { 0 } else { self.spaces.fetches() };
         let start = if resume.is_some() { Start::Resumed { fetches } } else { Start::Booted };
         let disk_writes = self.spaces.disk_writes();
-        resume.as_ref().inspect(|it| self.ownership.memory_age.note_resuming(it));
-        let loan = Loan::new();
+        resume.as_ref().inspect(|it| self.recovery().note_resuming(it));
+        let (loan, began) = (Loan::new(), self.env.now());
         let starting = self.start_when_admitted(resume.as_ref(), &loan);
         let started = self.await_start(why, starting).await;
         let was_preempted = started.is_err();
@@ -137,6 +136,10 @@ impl Owner<'_> {
             // write.
             loan.returned().await;
             self.spaces.unseal();
+        }
+        // A guest that boots writes files long before it is up.
+        if let (Ok(Ok((guest, _))), None) = (&started, &resume) {
+            self.recovery().begin_run(&**guest, began);
         }
         let gate = started
             .map(|guest| guest.map(|(guest, permit)| self.open_gate(guest, why, start, permit)));
@@ -229,27 +232,23 @@ impl Owner<'_> {
             self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
-        let interval = self.ownership.memory_age.flush_after;
-        let flushes = FlushSchedule::new(gate.opened, self.spaces.volume_writes(), interval);
-        let owes_flush = self.ownership.memory_age.could_repeat();
+        let recovery = self.recovery().clone();
+        recovery.begin_run(&*gate.guest, gate.opened);
         self.guest = Guest::Running(Run {
             gate: gate.clone(),
-            tick_at: if owes_flush { gate.opened } else { tick_at },
-            owes_flush,
+            tick_at: if recovery.is_recent() { tick_at } else { gate.opened },
             has_new_memory,
             is_marked: false,
             job,
             look_for_job_at: gate.opened,
-            sync_at: gate.opened + SYNC_INTERVAL,
             leaving_since: None,
-            flushes,
+            flushes: FlushSchedule::new(gate.opened, self.spaces.volume_writes()),
             work: None,
             crowded_out: CrowdedOut::of(&self.guest),
-            _backlog_syncs: self.sync_backlogs(&gate),
+            syncs: PeriodicSync::start(&self.env, &gate.guest, &recovery),
         });
         self.settle();
         self.mark_if_due();
-        self.begin_run();
         self.declare_service();
         gate
     }
