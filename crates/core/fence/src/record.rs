@@ -322,6 +322,8 @@ tagged! {
     } tagged {
         /// The project's token that made it, and with which it ends.
         ignorable maker: Option<Name>,
+        /// For each of `machines`, the life that it is good for. Tokens of earlier builds have none.
+        ignorable lives: Vec<Life>,
     }
 }
 

@@ -5,19 +5,21 @@ import { byId, call, cell, count, element, numberCell, read } from "./page.js";
 import { redrawRows } from "./rows.js";
 
 /** @typedef {{name: string, stamp?: string, size_mib: number, machine: ?string}} Volume */
-/** @typedef {{id: string, machines?: string[], project?: string, expires_unix_ms: number}} Token */
+/** @typedef {{id: string, machines?: string[], deleted_machines?: string[], project?: string, expires_unix_ms: number}} Token */
 /** @typedef {{name: string, stamp?: string, max_machines: ?number, max_memory_mib: ?number, max_stored_mib: ?number}} Project */
 /** @typedef {{project: string, machines: number, memory_mib: number, stored_bytes: number, awake_seconds: number}} Use */
 
 /** Reading it asks every host. */
 const USAGE_REFRESH_MS = 30_000;
+/** Reading one asks the bucket about each of its machines. */
+const TOKEN_REFRESH_MS = 5000;
 
 const [volumes, tokens, projects] = ["volumes", "tokens", "projects"].map((kind) => new Pages(kind));
 /** @type {{readAt: number, projects: Use[]}} */
 let usage = { readAt: -Infinity, projects: [] };
 /**
- * The tokens that are shown, by id. A list leaves out their machines, which never change, so each is read once.
- * @type {Map<string, Token>}
+ * The tokens that are shown, by id. A list leaves out their machines, so each is read by itself.
+ * @type {Map<string, Token & {readAt: number}>}
  */
 const wholeTokens = new Map();
 
@@ -33,17 +35,22 @@ export async function showVolumes() {
 
 export async function showTokens() {
   /** @param {Token} token */
-  const row = ({ id, machines, project, expires_unix_ms }) => {
-    const scope = wholeTokens.has(id) ? (machines?.join(", ") ?? `the project ${project}`) : "not known yet";
+  const row = ({ id, machines, deleted_machines: deleted = [], project, expires_unix_ms }) => {
+    const names = machines?.map((name) => (deleted.includes(name) ? `an earlier ${name} (deleted)` : name));
+    const scope = wholeTokens.has(id) ? (names?.join(", ") ?? `the project ${project}`) : "not known yet";
     const revoke = removal(`/v1/tokens/${id}`, "Revoke", `Revoke the token ${id}?`);
     return element("tr", {}, cell(id), cell(scope), cell(new Date(expires_unix_ms).toLocaleString()), cell(revoke));
   };
   const page = await tokens.read();
   if (!page) return;
   for (const id of wholeTokens.keys()) if (!page.some((it) => it.id === id)) wholeTokens.delete(id);
-  const [turn, unread] = [tokens.turn, page.filter(({ id }) => !wholeTokens.has(id))];
+  const [turn, readAt] = [tokens.turn, performance.now()];
+  const unread = page.filter(({ id }) => {
+    const known = wholeTokens.get(id);
+    return !known || (known.machines && readAt - known.readAt > TOKEN_REFRESH_MS);
+  });
   // A token that cannot be read is still listed, so that it can be revoked.
-  await Promise.allSettled(unread.map(async ({ id }) => wholeTokens.set(id, await read(`/v1/tokens/${id}`))));
+  await Promise.allSettled(unread.map(async ({ id }) => wholeTokens.set(id, { ...(await read(`/v1/tokens/${id}`)), readAt })));
   if (turn === tokens.turn) redrawRows(byId("tokens"), page.map((it) => wholeTokens.get(it.id) ?? it), ({ id }) => id, row);
 }
 
@@ -77,4 +84,7 @@ onSubmit(byId("tokens-form"), async ({ machines, project, hours }) => {
   const { token } = await call("POST", "/v1/tokens", body);
   byId("new-token").replaceChildren("Copy it now, since it is not shown again: ", element("code", {}, token));
 });
-addEventListener("hashchange", () => byId("new-token").replaceChildren());
+addEventListener("hashchange", () => {
+  byId("new-token").replaceChildren();
+  wholeTokens.clear();
+});

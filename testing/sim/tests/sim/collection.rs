@@ -289,7 +289,10 @@ fn a_revoked_token_no_longer_says_what_it_was_for() {
         let node = world.hosts()[0].node().expect("it has started");
         let token = TokenInfo { id: name("token"), expires_unix_ms: u64::MAX };
         ask(world, create(0), &name("its-machine")).await;
-        node.create_token(token, vec![name("its-machine")]).await.expect("nothing is wrong");
+        let life = roost_types::Life(Default::default());
+        node.create_token(token, vec![(name("its-machine"), life)])
+            .await
+            .expect("nothing is wrong");
         assert_eq!(holding(world, "tokens/", "its-machine").len(), 1);
         node.revoke_token(&name("token")).await.expect("nothing is wrong");
         demand_gone(world, "tokens/", "its-machine").await;

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_fence::log::{Log, Tail};
 use roost_fence::project::ProjectLife;
-use roost_fence::record::{State, Token};
+use roost_fence::record::{Record, State, Token};
 use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -81,7 +81,7 @@ impl Node {
 
     /// Records a new token, durably. Its `id` has never been used before, and is qualified with its
     /// project if it has one.
-    pub async fn create_token(&self, token: TokenInfo, machines: Vec<Name>) -> Result<()> {
+    pub async fn create_token(&self, token: TokenInfo, machines: Vec<(Name, Life)>) -> Result<()> {
         self.check_room_for_token()?;
         let (id, maker) = (token.id.clone(), self.token.clone());
         let is_projects = machines.is_empty();
@@ -156,16 +156,40 @@ impl Node {
         self.or_delete_damaged(revoked, log, deadline).await
     }
 
-    /// A token and the machines that it is for, as the bucket has them.
-    pub async fn token(&self, id: &Name) -> Result<(TokenInfo, Vec<Name>)> {
+    /// A token, the machines that it was made for, and those of them that have been deleted since, as the
+    /// bucket has them.
+    pub async fn token(&self, id: &Name) -> Result<(TokenInfo, Vec<Name>, Vec<Name>)> {
         let log = LogName::token(&self.stored_name(id)?);
-        match self.local().replica.look_up(&log, self.deadline()).await?.state {
-            State::Token(token) => {
-                let Token { expires_unix_ms, machines, .. } = *token;
-                Ok((TokenInfo { id: log.name, expires_unix_ms }, machines))
-            }
-            _ => Err(not_found(&log)),
-        }
+        let State::Token(token) = self.local().replica.look_up(&log, self.deadline()).await?.state
+        else {
+            return Err(not_found(&log));
+        };
+        let Token { expires_unix_ms, machines, lives, .. } = *token;
+        let deleted = stream::iter(machines.clone().into_iter().zip(lives))
+            .map(|(name, life)| async move {
+                self.is_over(&name, life).await.map(|it| it.then_some(name))
+            })
+            .buffered(TOKEN_LOOKUPS_AT_ONCE)
+            .try_collect::<Vec<Option<Name>>>();
+        let deleted = self.in_time(Box::pin(deleted)).await?.into_iter().flatten().collect();
+        Ok((TokenInfo { id: log.name, expires_unix_ms }, machines, deleted))
+    }
+
+    /// Whether a token for this `life` of a machine's name will never open anything again.
+    async fn is_over(&self, name: &Name, life: Life) -> Result<bool> {
+        let local = self.local();
+        let log = local.fence.log(LogName::machine(name));
+        let hint = local.replica.known_position(log.name());
+        let last = match Box::pin(log.tail_near(hint, Class::Waiting)).await {
+            // A damaged log may be put back.
+            Err(error) if error.is_damage() => return Ok(false),
+            tail => tail?.map(|tail| tail.record),
+        };
+        let outcome = match last.as_ref().and_then(Record::machine) {
+            Some(machine) => machine.life().check(Some(life)),
+            None => Record::next_life(last.as_ref()).check_unborn(Some(life)),
+        };
+        Ok(outcome.is_err_and(|error| error.code == Code::Forbidden))
     }
 
     /// Up to `limit` tokens by id, from this host's replica.
@@ -293,13 +317,18 @@ pub(crate) fn info(row: &Row) -> Option<TokenInfo> {
 async fn create_token(
     local: Arc<LocalIncarnation>,
     token: TokenInfo,
-    machines: Vec<Name>,
+    machines: Vec<(Name, Life)>,
     maker: Option<Name>,
 ) -> Result<()> {
     let (log, expires_unix_ms) =
         (local.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
+    let (machines, lives) = machines.into_iter().unzip();
     let state = |birth| {
-        State::Token(Box::new(Token { maker, ..Token::new(birth, machines, expires_unix_ms) }))
+        State::Token(Box::new(Token {
+            maker,
+            lives,
+            ..Token::new(birth, machines, expires_unix_ms)
+        }))
     };
     // Only a reconciler that gave up waiting for this birth can have taken its place.
     let writer = log.claim_for_birth(None, state, Class::Waiting).await?;

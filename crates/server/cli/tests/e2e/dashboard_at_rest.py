@@ -38,6 +38,7 @@ def after_a_reload():
     expect(tab.row("machines", "pike")).to_be_visible()
     make("newt")
     assert click_once_there_is("newt") in (["pike"], []), suspended
+    expect(page.locator("#machines a")).to_have_text(["owl", "pike", "wren", "newt"])
 
 
 def after_ones_own_slow_create():

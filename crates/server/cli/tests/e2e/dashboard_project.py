@@ -19,6 +19,11 @@ with open_tab() as tab:
     expect(tab.row("tokens", "wren")).to_have_count(1)
     expect(tab.row("tokens", "the project acme")).to_have_count(1)
 
+    tab.api("DELETE", "machines/wren")
+    tab.api("POST", "machines", tokens["acme"], name="wren")
+    tab.api("POST", "tokens", tokens["acme"], machines=["wren"])
+    expect(tab.row("tokens", "wren").locator("td:nth-child(2)")).to_have_text(["an earlier wren (deleted)", "wren"])
+
     # Real images need Linux guests. dashboard_pull.py has them.
     images = [{**IMAGE, "name": "base"}, {**IMAGE, "name": "own", "project": "acme"}]
     page.route("**/v1/images?*", lambda it: it.fulfill(json={"images": images, "next": None}))

@@ -374,3 +374,24 @@ async fn known_bug_a_tokens_create_that_is_repeated_with_its_key_gets_the_first_
     let again: Value = lab.client(1).call_json(&new).await.unwrap();
     assert_eq!(again["id"], first["id"], "the repeat has made a second token");
 }
+
+#[tokio::test]
+async fn a_token_shows_which_of_its_machines_have_been_deleted_whoever_has_their_names_now() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    for name in ["kept", "gone", "replaced"] {
+        client.make(name).await;
+    }
+    let names = ["kept", "gone", "replaced", "later", "unborn"];
+    let show = get(format!("/v1/tokens/{}", client.create_token(&names, 3600).await.unwrap().id));
+    assert_eq!(client.call_json::<Value>(&show).await.unwrap().get("deleted_machines"), None);
+    for name in ["gone", "replaced"] {
+        client.delete(name).await.unwrap();
+    }
+    for name in ["replaced", "later"] {
+        client.make(name).await;
+    }
+    let shown: Value = client.call_json(&show).await.unwrap();
+    assert_eq!(shown["machines"], json!(names));
+    assert_eq!(shown["deleted_machines"], json!(["gone", "replaced"]));
+}

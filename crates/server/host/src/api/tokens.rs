@@ -55,6 +55,10 @@ pub struct Token {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Option<Vec<String>>, nullable = false)]
     machines: Vec<Name>,
+    /// Those of `machines` that have been deleted. It is not good for a new machine of such a name.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<Vec<String>>, nullable = false)]
+    deleted_machines: Vec<Name>,
     /// When it stops being good, by the bucket's clock.
     expires_unix_ms: u64,
 }
@@ -66,6 +70,7 @@ impl From<TokenInfo> for Token {
             project: id.project(),
             token: None,
             machines: Vec::new(),
+            deleted_machines: Vec::new(),
             expires_unix_ms,
         }
     }
@@ -116,13 +121,13 @@ pub async fn create(
     let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
     api.tokens.check_room(&machines)?;
     let lives = call.node.lives(&machines, call.node.deadline()).await?;
-    let claimed = machines.iter().cloned().zip(lives).collect();
+    let claimed = Vec::from_iter(machines.iter().cloned().zip(lives));
     let expires_unix_ms = call.node.unix_time_ms() + life_ms;
     let (info, secret) = match bearer(&headers).and_then(|token| api.tokens.info(token)) {
-        Some(maker) => api.tokens.mint_under(maker, claimed, expires_unix_ms)?,
-        None => api.tokens.mint(project, claimed, expires_unix_ms)?,
+        Some(maker) => api.tokens.mint_under(maker, claimed.clone(), expires_unix_ms)?,
+        None => api.tokens.mint(project, claimed.clone(), expires_unix_ms)?,
     };
-    call.node.create_token(info.clone(), machines.clone()).await?;
+    call.node.create_token(info.clone(), claimed).await?;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))
 }
@@ -141,8 +146,8 @@ pub async fn list(call: ProjectCall, page: Page) -> Reply<Json<Tokens>> {
 #[utoipa::path(get, path = "/v1/tokens/{id}", operation_id = "show_token", tag = "tokens",
     params(Identified), responses((status = 200, description = "All but its secret", body = Token)))]
 pub async fn show(call: ProjectCall, InPath(path): InPath<Identified>) -> Reply<Json<Token>> {
-    let (info, machines) = call.node.token(&path.id).await?;
-    Ok(Json(Token { machines, ..info.into() }))
+    let (info, machines, deleted_machines) = call.node.token(&path.id).await?;
+    Ok(Json(Token { machines, deleted_machines, ..info.into() }))
 }
 
 /// Revoke a token
