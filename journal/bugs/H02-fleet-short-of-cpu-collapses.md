@@ -1,6 +1,6 @@
 # H2. A fleet that was short of CPU collapsed at a fault
 
-**State:** assumed. The collapse is gone. Some answers, and the ends of some streams, are still late while the CPU is short.
+**State:** limit. The collapse is gone. Some answers, and the ends of some streams, are still late while the CPU is short.
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -43,7 +43,7 @@ any lag from 60 to 300 ms, so it was left out.
 
 **A host that cannot even refuse in time.** A refusal costs CPU and waits its turn, while the kernel makes connections
 for nothing. So a host is late once a turn takes some seconds, or requests come faster than it can refuse
-them. No deadline can mend that. `known_bug_a_host_refuses_in_time_however_it_lags` shows it, and is expected to fail.
+them. No deadline can mend that.
 
 Shortening the accept queue to 16 while the host sheds was tried, and undone. Of 6,000 requests to a host with 0.4% of
 a core, it left only 13 and 77 late in two runs, but some of those were *served*, after 13 or 27 s. Those are the
@@ -169,15 +169,17 @@ On `6fecece0` a tester of the core saw a starved host answer after 18.8 s. On `0
 
 The host of a late stream does run, so it could time its pings, while sparing a peer whose heartbeats arrive.
 
-## Known issue
+## Why the rest is a limit
 
-A fleet that is short of CPU no longer collapses at a fault, but while it lasts a cut-off host's machines can move late.
 A host whose tasks wait seconds for their turn can answer requests and API calls late (up to 19 s was seen), mostly
 those that came just as it began to starve. It can be as late to break off a WebSocket or another stream whose owner has
-stopped or been cut off. A host with too little CPU even to refuse what it is sent, such as 200 requests a second on
+stopped or been cut off, and a cut-off host's machines can move late. A host with too little CPU even to refuse what it is sent, such as 200 requests a second on
 under 1% of a core, answers late or never.
 
-A refusal needs CPU too, so a process that does not run meets no deadline.
+A refusal needs CPU too, and the kernel accepts connections regardless, so a process that does not run meets no deadline. Timing the pings could shorten one of these waits, but not bound it.
+Nothing is lost, and no answer is wrong.
 
-`known_bug_a_host_refuses_in_time_however_it_lags` and `known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time` show it.
-What does hold is tested by `a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs` and `a_starved_host_ends_its_streams_to_a_stopped_peer_after_as_many_turns_as_any_host`.
+## What holds
+
+A late request gets a retryable refusal once its host runs: `a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs`.
+A stream ends after as many of its host's turns as ever: `a_starved_host_ends_its_streams_to_a_stopped_peer_after_as_many_turns_as_any_host`.

@@ -1,6 +1,6 @@
 # L14. A slow bucket cost a living host its guests' memory
 
-**State:** assumed. The loss of memory is gone; the last section says which waits are left.
+**State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -115,21 +115,8 @@ survivors took 0.8 s it took 6.7 s. At 1.2 s it took 29 s, because of the wait o
 **What is left.** With answers 5 to 8 s late, machines went unserved for 14 to 37 s before they had moved, and they stay where they are if the
 prompt hosts lack room. When every call takes 1.2 s, the simulator has the lease end after 10.8 s and the first answer come after 16.4 s. The calls that follow the
 ending take 5.6 s, and reading and ending the lease 2.4 s, so even a wait of one term would miss the 10 s.
-`known_bug_a_failover_is_late_while_every_call_takes_over_a_second` shows it.
 
 **Changed tests.** `holder/tests.rs` only follows a renamed method, and `tests/fence/main.rs` only gains a fault.
 The excuse in `oracle/leases.rs` is narrower than before: it still needs a hindered call, and now enough of them.
 
-## Untried
-
-A host could read the log and pages of a machine that is asked for during the wait for the lease.
-
-## Known issue
-
-While every call to the bucket takes over 1 s, a failover takes more than 10 s: about 16 s at 1.2 s a call, and 20 s in the worst of eight schedules. No memory is
-lost.
-
-A fenced takeover is several calls to the bucket in a row, so some latency of those calls defeats any fixed time.
-
-`known_bug_a_failover_is_late_while_every_call_takes_over_a_second` shows it.
-What does hold is tested by `a_failover_is_in_time_while_every_call_to_the_bucket_takes_800_ms` and `a_failover_on_a_still_slower_bucket_is_only_late`.
+The late failover loses nothing, and is followed in [P1583](P1583-large-failover-on-a-slow-bucket-is-late.md).

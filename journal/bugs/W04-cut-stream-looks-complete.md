@@ -1,6 +1,6 @@
 # W4. A stream that was cut looked complete
 
-**State:** assumed
+**State:** limit
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -94,8 +94,8 @@ That is worse than a stream that is visibly broken off, so the zero is no longer
 The tests are `a_stream_that_breaks_after_a_half_close_has_nothing_like_a_last_chunk`, in `roost-listener`, and
 `odd_clients::a_stream_that_is_cut_short_at_a_half_close_has_nothing_like_a_last_chunk`.
 
-What is left, which is also the cost: a stream in HTTP/1.1 ends at a late half-close, visibly (`known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest`).
-So does the stream of a command's output in either version, and the command runs on (`testing/blackbox/known-bugs/W04-late-half-close-cuts-a-stream.py`). That is how E2B's SDKs disconnect.
+What is left, which is also the cost: a stream in HTTP/1.1 ends at a late half-close, visibly.
+So does the stream of a command's output in either version, and the command runs on. That is how E2B's SDKs disconnect.
 
 ## Two more probes, which were tried and dropped
 
@@ -123,12 +123,13 @@ in every case, and a proxy need pass on nothing else. A late half-close in a qui
 
 An urgent byte could test the connection, which is a trade-off: it works without a proxy, and behind one it only keeps a machine awake.
 
-## Known issue
+## Why the rest is a limit
 
 A client of HTTP/1.1 that shuts down its sending half after an answer of no stated length has begun is taken to have
-hung up. So is any client of a command's output. The answer is visibly broken off.
+hung up. So is any client of a command's output. A close and a half-close send the same FIN, and a quiet stream has no harmless byte to test it with.
+To wait instead would keep the machine of every client that has gone awake. The break is visible, so nothing is lost that was confirmed, and no answer is wrong.
 
-A close and a half-close send the same FIN, and a quiet stream has no harmless byte to test it with. To wait instead would keep the machine of every client that has gone awake.
+## What holds
 
-`known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest` shows it.
-What does hold is tested by `a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down`.
+The answer is visibly broken off, and never looks complete: `a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down` and
+`a_stream_that_breaks_after_a_half_close_has_nothing_like_a_last_chunk`.

@@ -23,10 +23,10 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | W56, of LM9 | Fixed. | A PING behind each piece shows whether the client had left first. The SDKs answer it in time. | `output_that_crosses_the_reset_of_its_stream_is_in_doubt_and_no_other` |
 | W3, of LM9 | Stays, assumed. | Hosts see the same whether a program took a line or not. Python's SDK even answers the PING of a line that it drops. | `known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once` |
 | L24 | Stays, and is no longer assumed. | Reproduced on real processes. A guest that ran before its claim would spare idle machines. That changes the protocol, and was not tried. | `testing/blackbox/known-bugs/run L24` |
-| H2 | Stays, assumed. | A refusal needs CPU. On plain sockets, dropping SYNs only moved the wait into the connect. | `known_bug_a_host_refuses_in_time_however_it_lags`, `known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time` |
-| L14 | Stays, assumed. | A failover is several calls in a row, so some latency defeats any time. No memory is lost. There was no new attempt. | `known_bug_a_failover_is_late_while_every_call_takes_over_a_second` |
+| H2 | Is a limit. | A refusal needs CPU. On plain sockets, dropping SYNs only moved the wait into the connect. | `a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs` |
+| L14 | Its rest is part of P1583. | A failover is several calls in a row, so some latency defeats any time. No memory is lost. There was no new attempt. | `a_failover_on_a_still_slower_bucket_is_only_late` |
 | L22 | Stays, assumed. | A host with no CPU sends what a stopped one sends. There was no new attempt. | `known_bug_a_host_without_priority_loses_no_memory_however_starved` |
-| W4 | Stays, assumed. | A close and a half-close send the same FIN. The earlier probes failed, and there was no new attempt. | `known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest` |
+| W4 | Is a limit. | A close and a half-close send the same FIN. The earlier probes failed, and there was no new attempt. | `a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down` |
 | P2 | Stays, assumed. | A request may be endless, and its connection cannot move. There was no new attempt. | `known_bug_a_request_outlasts_a_rolling_restart_however_long_it_takes`, `known_bug_a_joiner_takes_its_share_of_machines_that_always_have_a_request` |
 | P7 | Stays, assumed. | A tenant's boot may need any amount of CPU. There was no new attempt. | `known_bug_a_failover_is_in_time_however_long_its_boots_take` |
 

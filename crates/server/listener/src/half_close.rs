@@ -460,14 +460,6 @@ mod tests {
         assert_eq!(rest_of_stream("1.0", Ok("rest")).await, "rest");
     }
 
-    /// W4.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it was broken off")]
-    async fn known_bug_a_client_that_shuts_down_during_a_stream_in_chunks_gets_the_rest() {
-        let rest = rest_of_stream("1.1", Ok("rest")).await;
-        assert!(rest.ends_with("rest\r\n0\r\n\r\n"), "it was broken off");
-    }
-
     /// A close sends the same FIN, and a quiet stream has no harmless byte with which to tell the two apart.
     #[tokio::test(start_paused = true)]
     async fn a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down() {

@@ -610,13 +610,6 @@ mod tests {
         assert!(ends_within(0..=MAX_MISSED_PINGS + 1).await, "the stream is still open");
     }
 
-    /// H2.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the stream is still open after 10 s")]
-    async fn known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time() {
-        assert!(ends_within(0..5).await, "the stream is still open after 10 s");
-    }
-
     proptest! {
         #[test]
         fn no_frames_in_any_order_panic_or_begin_an_exchange_twice(

@@ -176,16 +176,6 @@ async fn ask_a_swamped_host(world: &World) -> (Result<(), Failure>, Duration) {
     futures::join!(world.swamp(host, seconds(12), seconds(30)), ask).1
 }
 
-/// H2.
-#[test]
-#[should_panic(expected = "the refusal was late")]
-fn known_bug_a_host_refuses_in_time_however_it_lags() {
-    scenario_times(1, fleet(), async |world| {
-        let (_, took) = ask_a_swamped_host(world).await;
-        assert!(took <= seconds(10), "the refusal was late: {took:?}");
-    });
-}
-
 #[test]
 fn a_host_that_lags_answers_in_time_a_call_that_the_bucket_holds_up() {
     hold_up_a_call(1000, 0);

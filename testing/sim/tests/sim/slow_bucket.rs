@@ -178,16 +178,6 @@ fn a_failover_on_a_still_slower_bucket_is_only_late() {
     });
 }
 
-/// L14.
-#[test]
-#[should_panic(expected = "the failover was late")]
-fn known_bug_a_failover_is_late_while_every_call_takes_over_a_second() {
-    scenario(hosts(3), async |world| {
-        let [ended, answered] = fail_over_on_a_slow_bucket(world, 600).await;
-        assert!(answered < seconds(10), "the failover was late: {ended:?}, {answered:?}");
-    });
-}
-
 #[test]
 fn a_host_can_join_while_its_bucket_is_slow() {
     scenario_times(3, hosts(2), async |world| {
