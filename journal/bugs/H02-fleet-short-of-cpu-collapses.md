@@ -149,7 +149,6 @@ slow saves, which the column of API calls includes.
 - **Streams.** The kernel's word takes some turns to reach the client. Two WebSockets still ended 11.4 and 14.5 s after the partition began, so the runs do not show that this part helps.
   And the kernel of a
   peer that has only stopped goes on answering, so five pings are still counted.
-  `known_bug_a_starved_host_ends_its_streams_to_a_stopped_peer_in_time` shows that, and is expected to fail.
 
 ### Cost
 

@@ -25,6 +25,8 @@ A restart in place waits for the reader as an exit does. The unit turns the jour
 `no_flood_of_other_lines_costs_an_audit_line_or_an_error_while_nobody_reads` and
 `each_kind_of_line_is_bounded_and_a_flood_of_errors_leaves_room_for_audit_lines`. The restart in place and the unit's setting have no test.
 
+A real host at `roost=debug`, whose pipe nobody read, was sent 12,000 requests and 600 audited calls. `51536816` kept 205 of the audit lines, and this build all 600.
+
 ## Cost
 
 A host whose reader has stopped keeps up to 33 MiB of lines, and takes 2 s to exit where it took 1 s. It still drops audit lines past their own bound, since it promises never to wait for that reader.
