@@ -25,7 +25,8 @@ let build = { id: "", lines: [], isWhole: false };
 export async function showImages(id) {
   byId("build").hidden = !id;
   const [images] = await Promise.all([pages.read({ stamps: "true" }), id && showBuild(id)]);
-  if (images) redrawRows(byId("images"), images, stamped, row);
+  // An image gets a new stamp when its build ends, and keeps its row.
+  if (images) redrawRows(byId("images"), images, ({ name }) => name, row);
 }
 
 /** @param {string} id */
@@ -46,6 +47,7 @@ function row({ name, stamp, template, project, state: word, build: id, memory_mi
   const sizes = `${count(memory_mib)} MiB of memory, ${count(disk_mib)} of disk`;
   const log = id ? element("a", { href: `#/images/${id}` }, "Log") : "";
   const remove = removal(`/v1/images/${stamped({ name, stamp })}`, "Delete", `Delete the image ${name}?`);
+  remove.value = stamp ?? "";
   const cells = [cell(template ?? name), cell(state(word)), minorCell(project ?? ""), minorCell(sizes)];
   const mayManage = sessionStorage.role === "operator" || Boolean(project);
   return element("tr", {}, ...cells, numberCell(stored_mib), mayManage ? cell(log, remove) : cell());

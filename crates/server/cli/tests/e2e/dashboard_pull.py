@@ -92,4 +92,5 @@ with open_tab() as tab:
     tab.until("(button) => !button.isConnected", shown)
     with tab.question("Delete the image"):
         delete.press("Enter")
+    tab.refresh("images")
     expect(page.locator("#images td:first-child")).to_have_text(["app", "base"])

@@ -75,7 +75,7 @@ class Tab:
             shown.press("Enter")
         self.expect_notice("another has its name")
         self.api("GET", f"{kind}/{name}")
-        self.until("(button) => button.closest('[aria-disabled]') !== null", shown)
+        self.until("(button) => !button.isConnected || button.closest('[aria-disabled]') !== null", shown)
         with self.question(name):
             delete.press("Enter")
         expect(delete).to_have_count(0)
