@@ -22,7 +22,7 @@ A whole table can still move, as when a warning appears. So a click counts only 
 
 ## Tests
 
-`a_resting_mouse_keeps_its_row_a_redrawn_button_its_guard_and_a_question_is_no_outage` has the three ways. Five older scripts expected rows to move by themselves, and now press Refresh or look at the last row.
+`a_resting_mouse_keeps_its_row_a_redrawn_button_its_guard_and_a_question_is_no_outage` has the three ways. Older scripts expected rows to move by themselves, and now press Refresh or look at the last row.
 
 ## Cost
 

@@ -10,7 +10,7 @@ A token is good for one life of each name, but only the token's own text said wh
 
 ## Fix
 
-The record has the lives too, in a field that earlier builds ignore. `GET /v1/tokens/{id}` compares each with its machine's log, and answers with `deleted_machines`. The dashboard reads that again every 5 s.
+The record has the lives too, in an ignorable tagged field. `GET /v1/tokens/{id}` compares each with its machine's log, and answers with `deleted_machines`. The dashboard reads that again every 5 s.
 
 `machines` keeps every name, because a token without that field is taken for a project's ([W763](W763-dashboard-misnames-a-tokens-scope.md)).
 
