@@ -12,7 +12,7 @@ TESTS_NEEDING=(
     'fuse_mounts           test(/^memory::fuse::/)'
     'git_history           test(/^upgrade::old_builds::/)'
     'haproxy               test(/^balancers::.*haproxy/)'
-    'linux_guests          test(/^linux::/) | test(/^upgrade::old_builds::the_linux_data/) | test(/^upgrade::old_builds::same_format::(a_rotation_beside|a_traffic_token|what_a_host)/)'
+    'linux_guests          test(/^linux::/) | test(/^upgrade::old_builds::the_linux_data/) | test(/^upgrade::old_builds::beside::credentials/)'
     'openssh               test(/^linux::(grpc|ssh|waiting)::/) | test(/^upgrade::old_builds::the_linux_data/)'
     'high_priority         test(/^process::boost::/)'
     'scheduler_times       test(/^process::share::.*four_busy_threads/)'

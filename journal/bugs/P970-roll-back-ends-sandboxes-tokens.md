@@ -1,15 +1,15 @@
 # P970. A host that is rolled back refuses projects' newer sandbox tokens and links
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of upgrades.
 
 **Reproduction:** promised/roll-back-ends-sandboxes-tokens
 
-## Known issue
+## How it showed
 
 A host that is rolled back after every host was upgraded answers 401 to the links, and to the tokens of projects' sandboxes, that tenants have got since.
-Call `connect` again, or make the link again. `testing/blackbox/known-bugs/run P970` shows it.
+Call `connect` again, or make the link again.
 
 ## Cause
 
@@ -27,3 +27,12 @@ These were weighed against the code of 4f9b157d. None was built.
 | Give a link two secrets, one for each release. | It would mend only links. |
 
 So no access token both works on the old host and stays revoked there. The roll back has to be refused, and that takes a new format.
+
+## Fix
+
+`4f9b157d` no longer runs beside this build: a fleet that has such hosts is upgraded by stopping them. The only build to which a host can be rolled back is
+`51536816`, which reads these credentials. It costs such a fleet one stop.
+
+## Tests
+
+`credentials_cross_between_this_build_and_format_6_and_end_with_their_key_on_both`

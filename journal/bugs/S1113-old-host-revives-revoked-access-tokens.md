@@ -20,8 +20,8 @@ An end that has taken effect is stored, and is never undone. A `connect` to such
 
 ## Test
 
-`a_rotation_beside_a_host_of_format_6_ends_only_earlier_access_tokens_and_for_good` and
-`a_roll_back_revives_nothing_and_what_it_derives_ends_with_a_later_key`
+Its tests went with the code for running beside `4f9b157d`. What is left is tested by `credentials_cross_between_this_build_and_format_6_and_end_with_their_key_on_both`
+and `a_token_that_names_no_maker_ends_with_any_key_that_could_have_made_it_and_with_no_later_one`.
 
 ## Cost
 

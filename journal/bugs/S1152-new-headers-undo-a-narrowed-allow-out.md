@@ -29,7 +29,7 @@ The field is required, so an owner that runs 4f9b157d refuses the call with 503 
 ## Test
 
 e2e `egress::new_headers_do_not_undo_a_narrowing_that_they_overlap` for the command line, `linux::headers::e2bs_new_rules_do_not_undo_a_narrowing_that_they_overlap` for E2B's call,
-and `an_earlier_owner_refuses_a_change_of_only_the_headers` in `scripts/test upgrade`.
+and a test beside `4f9b157d`, which went when that build could no longer join a fleet.
 
 ## Cost
 

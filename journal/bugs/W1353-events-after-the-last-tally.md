@@ -1,6 +1,6 @@
 # W1353. A webhook is told of a crash, but not how many of its last events that took
 
-**State:** partly fixed
+**State:** limit
 
 **Found by:** a review of issue 55.
 
@@ -23,7 +23,7 @@ so the bucket and the other hosts are the same in both. No count can then be 1 i
 
 A count that is only never too low could be reserved ahead, as ranges of ids are. Each crash would then add thousands of events that never were. That was not built.
 
-## Known issue
+## What holds
 
-A webhook's `given_up` lacks the events of a crashed host's last seconds. Its `gap_unix_ms` shows that crash, so list your machines again whenever that changes.
-`known_bug_an_event_that_a_crash_takes_before_its_tally_is_counted_nowhere` shows it.
+`given_up` is a lower bound, and `gap_unix_ms` shows every crash after which it may be too low:
+`a_webhook_shows_a_crash_that_no_tally_tells_of_even_once_its_lease_is_gone`.

@@ -1,6 +1,6 @@
 # W1611. A planned exit can show a webhook a gap, though it lost no event
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fix for [W1510](W1510-crash-left-a-webhooks-figures-unchanged.md), on real processes.
 
@@ -16,11 +16,15 @@ If none lands, the host's earlier tally still says that its events wait there, a
 
 The false gap is a regression of `a63bedd6`, the fix for W1510. The false `given_up` is older than that change.
 
-## What was tried
+## Fix
 
-No fix was tried: it was found too late to test one.
+An exit no longer depends on the shared record. The object in which it leaves its events, which is one uncontended write, also names the records that may
+still count them as waiting. Its heir corrects those before it deletes the object. Until then a reader sees from the ended lease that nothing was lost.
+The last tally is still tried, but its failure is a gap only if events were given up and not yet recorded.
 
-## Known issue
+It costs one read of a lease, for each host that has gone with events waiting, when a webhook is shown. If the heir is a host of format 6, it corrects nothing,
+and `given_up` can still be too high. See [the options](../decisions/stored-documents.md#a-planned-exit).
 
-If events wait for a webhook, and the bucket is slow or many hosts exit together, a planned exit can set that webhook's `gap_unix_ms` and add those events to its `given_up`. They are delivered all the same.
-That is against [what is promised of events](../../docs/guide/events.md#what-is-promised). `testing/blackbox/known-bugs/run W1611` shows it.
+## Tests
+
+`a_planned_exit_on_a_slow_bucket_shows_neither_a_gap_nor_a_loss`

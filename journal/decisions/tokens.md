@@ -101,3 +101,19 @@ the first attempt, and no counter went back.
   machine would need the birth in every row, and would not let a token be made before its machine. Neither was so: see
   [strangers.md](strangers.md).
 - A repeated create makes a second token. Answering with the first would mean keeping its secret.
+
+## What is left of that in format 7
+
+No host of `4f9b157d` runs beside format 7's build, so nothing hands out a credential that names no source. That removed the check of every member's lease from
+E2B's create and connect. Access tokens, links and upload URLs of the old kind are refused, since their holders can fetch new ones with one call.
+
+Machine tokens are kept in configuration, and must go on working. These were weighed for them:
+
+| option | why not |
+| --- | --- |
+| Delete `sources/`, and accept each that is on record. | A token whose maker has expired is still on record, and would work again. |
+| Revoke them all whenever any key of the project ends. | To rotate a key that was made after the upgrade would end them. |
+| Move the list into the project's record. | `51536816` drops fields that it does not know, and reads `sources/` itself. |
+| **List the keys once, and never change the list.** | |
+
+A token stands while every listed key does, which the replica shows, so a host keeps its copy for good. Only a key that ends before the list is made is noted.

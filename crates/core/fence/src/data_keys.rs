@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use roost_store::{Class, ETag, StoreError};
+use roost_store::{Class, StoreError};
 use roost_types::Encrypted;
 use serde::{Deserialize, Serialize};
 
+use crate::document::{Change, Contents, Version};
 use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
 
@@ -78,11 +79,22 @@ pub fn id_in(hex: &str) -> Option<u64> {
     u64::from_str_radix(id, 16).ok().map(u64::swap_bytes)
 }
 
+impl Contents for WrappedKeys {
+    const WHAT: &'static str = "the fleet's data keys";
+
+    fn revision(&mut self) -> Option<&mut u64> {
+        Some(&mut self.revision)
+    }
+}
+
 #[roost_types::boxed]
 impl Fence {
     /// The fleet's data keys, of which there may be none yet.
-    pub async fn read_keys(&self, class: Class) -> Result<(WrappedKeys, Option<ETag>), FenceError> {
-        let read = self.read_document(KEY.into(), "the fleet's data keys", class).await?;
+    pub async fn read_keys(
+        &self,
+        class: Class,
+    ) -> Result<(WrappedKeys, Option<Version>), FenceError> {
+        let read = self.document(KEY.into(), class).read().await?;
         Ok(read.map(|(keys, etag)| (keys, Some(etag))).unwrap_or_default())
     }
 
@@ -91,10 +103,9 @@ impl Fence {
     pub async fn write_keys(
         &self,
         keys: WrappedKeys,
-        read: Option<ETag>,
+        read: Option<Version>,
     ) -> Result<(), StoreError> {
-        let keys = WrappedKeys { revision: keys.revision + 1, ..keys };
-        self.write_document(KEY.into(), &keys, read, Class::Waiting).await.map(drop)
+        self.document(KEY.into(), Class::Waiting).write(keys, read).await.map(drop)
     }
 
     /// The fingerprint of a cluster key that every running host has.
@@ -106,23 +117,18 @@ impl Fence {
     /// alone, since a copy might bring back its wrap under a retired cluster key.
     pub async fn import_keys(&self, copies: &[WrappedKey]) -> Result<(), FenceError> {
         let in_use = self.cluster_key_in_use().await?;
-        for _ in 0..CLAIM_ATTEMPTS {
-            let (read, etag) = self.read_keys(Class::Waiting).await?;
+        let merge = |read: Option<WrappedKeys>| {
+            let read = read.unwrap_or_default();
             let opened = read.opened.as_ref().filter(|it| Some(&it.by) == in_use.as_ref());
             let mut merged = read.clone();
             for key in copies.iter().filter(|key| opened.is_none_or(|it| !it.ids.contains(&key.id)))
             {
                 merged.merge(key.clone());
             }
-            if merged == read {
-                return Ok(());
-            }
-            match self.write_keys(merged, etag).await {
-                Err(StoreError::Refused) => {}
-                written => return Ok(written?),
-            }
-        }
-        Err(StoreError::Busy.into())
+            let change = if merged == read { Change::Keep(()) } else { Change::Write(merged, ()) };
+            std::future::ready(Ok(change))
+        };
+        self.document(KEY.into(), Class::Waiting).with_attempts(CLAIM_ATTEMPTS).update(merge).await
     }
 }
 

@@ -1,32 +1,24 @@
 //! Objects in JSON that any host may replace, on condition that they have not changed since it read them.
 //!
+//! A [`Document`] is stored in an envelope that has its version and a checksum. Fields that this build
+//! does not know are written back, so a later build can add one without a new format.
+//!
 //! One that is never removed leaves a mark, so that `roost fsck` can tell its loss from its absence.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod marks;
+mod unknown;
 
-use futures::{StreamExt, stream};
-use roost_store::{Class, Condition, ETag, Listed, Part, StoreError};
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use roost_store::{Class, Condition, ETag, Part, StoreError};
 use roost_types::codec::DecodeError;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use roost_types::tuning::SHORT_PAUSE;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::tuning::SECRET_CALLS_AT_ONCE;
-use crate::{Fence, FenceError, fleet, json, project, sources, tallies, usage, webhooks};
-
-/// The key of a document's mark is this, and then the document's own key.
-pub const MARKS: &str = "written/";
-
-/// The key of the mark of the document at `key`.
-pub fn mark_of(key: &str) -> String {
-    match key.strip_prefix(sources::PREFIX) {
-        Some(project) => format!("{}{project}", sources::MARKS),
-        None => format!("{MARKS}{key}"),
-    }
-}
-
-/// The versions that [`Fence::protect_documents`] has dealt with.
-#[derive(Default)]
-pub struct SeenDocuments(BTreeMap<String, ETag>);
+pub use self::marks::{MARKS, SeenDocuments, mark_of};
+use crate::{Fence, FenceError, json};
 
 /// The one key of the object names its version, so that a later one is not read on a guess.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -35,138 +27,124 @@ pub(crate) enum Versioned<T> {
     V1(T),
 }
 
-/// Earlier builds allow nothing beside the version, so the checksum goes inside it.
+/// Hosts of format 6 allow nothing beside the version, so the checksum goes inside it.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     json::encode_at_depth(&Versioned::V1(value), 2)
 }
 
-#[roost_types::boxed]
+/// What a [`Document`] holds.
+pub trait Contents {
+    /// What to call it in an error.
+    const WHAT: &'static str;
+    /// Whether it is never removed, and so leaves a mark.
+    const IS_LASTING: bool = true;
+
+    /// A count of its writes, if it has one. No version then comes twice, so a late write is always refused.
+    fn revision(&mut self) -> Option<&mut u64> {
+        None
+    }
+}
+
+/// The version of a document that was read, which a write must name.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Version {
+    /// The store's tag for it.
+    pub etag: ETag,
+    /// Its bytes, which may have fields that this build does not know.
+    stored: Bytes,
+}
+
+/// What an [update](Document::update) is to do, and what it then returns.
+pub enum Change<T, R> {
+    /// Leave the document as it is.
+    Keep(R),
+    /// Replace it with this.
+    Write(T, R),
+}
+
+/// The object at one key.
+pub struct Document<'a, T> {
+    fence: &'a Fence,
+    key: String,
+    class: Class,
+    attempts: u32,
+    contents: PhantomData<fn() -> T>,
+}
+
 impl Fence {
-    pub(crate) async fn read_document<T: DeserializeOwned>(
-        &self,
-        key: String,
-        what: &'static str,
-        class: Class,
-    ) -> Result<Option<(T, ETag)>, FenceError> {
-        let read = self.fetch_document(key, what, class).await?;
-        read.map(|(value, etag)| Ok((value?, etag))).transpose()
+    pub(crate) fn document<T>(&self, key: String, class: Class) -> Document<'_, T> {
+        Document { fence: self, key, class, attempts: u32::MAX, contents: PhantomData }
+    }
+}
+
+impl<T: Contents + DeserializeOwned> Document<'_, T> {
+    /// Its value and its version, if it exists.
+    pub async fn read(&self) -> Result<Option<(T, Version)>, FenceError> {
+        self.fetch().await?.map(|(value, version)| Ok((value?, version))).transpose()
     }
 
     /// The same, but it gives the version of a damaged one too.
-    pub(crate) async fn fetch_document<T: DeserializeOwned>(
+    pub(crate) async fn fetch(
         &self,
-        key: String,
-        what: &'static str,
-        class: Class,
-    ) -> Result<Option<(Result<T, FenceError>, ETag)>, FenceError> {
-        let object = match self.bucket.get(&key, Part::Whole, class).await {
+    ) -> Result<Option<(Result<T, FenceError>, Version)>, FenceError> {
+        let object = match self.fence.bucket.get(&self.key, Part::Whole, self.class).await {
             Err(StoreError::NotFound) => return Ok(None),
             object => object?,
         };
-        let Some(Versioned::V1(value)) = json::decode(&object.bytes) else {
-            return Ok(Some((
-                Err(self.unreadable(key, DecodeError::Malformed(what))),
-                object.etag,
-            )));
+        let value = match json::decode(&object.bytes) {
+            Some(Versioned::V1(value)) => Ok(value),
+            None => Err(self.fence.unreadable(self.key.clone(), DecodeError::Malformed(T::WHAT))),
         };
-        Ok(Some((Ok(value), object.etag)))
+        Ok(Some((value, Version { etag: object.etag, stored: object.bytes })))
     }
 
     /// Replaces the version that was `read`, or else creates the object. After any error, even a
     /// refusal, the write may have landed, since it may have been sent twice.
-    pub(crate) async fn write_document(
-        &self,
-        key: String,
-        value: &(impl Serialize + Sync),
-        read: Option<ETag>,
-        class: Class,
-    ) -> Result<ETag, StoreError> {
-        let lacks_mark = read.is_none();
-        let etag = self.put_document(&key, value, read, class).await?;
-        if lacks_mark && let Err(error) = self.mark(&key, class).await {
+    pub async fn write(&self, mut value: T, read: Option<Version>) -> Result<Version, StoreError>
+    where
+        T: Serialize,
+    {
+        if let Some(revision) = value.revision() {
+            *revision += 1;
+        }
+        let merged = read.as_ref().and_then(|read| unknown::carry_over(&read.stored, &value));
+        let stored = Bytes::from(merged.map_or_else(|| encode(&value), |it| encode(&it)));
+        let lacks_mark = T::IS_LASTING && read.is_none();
+        let condition = read.map_or(Condition::Absent, |it| Condition::Matches(it.etag));
+        let (Self { fence, key, class, .. }, body) = (self, vec![stored.clone()]);
+        let etag = fence.bucket.put(key, body, condition, *class).await?;
+        if lacks_mark && let Err(error) = fence.mark(key, *class).await {
             tracing::warn!(%error, key, "cannot mark a document as written");
         }
-        Ok(etag)
+        Ok(Version { etag, stored })
     }
 
-    async fn mark(&self, key: &str, class: Class) -> Result<(), StoreError> {
-        self.bucket.put(&mark_of(key), Vec::new(), Condition::None, class).await.map(drop)
+    /// Has an update give up after so many writes. Otherwise its caller must have a deadline.
+    pub fn with_attempts(self, attempts: u32) -> Self {
+        Self { attempts, ..self }
     }
 
-    /// The keys of the documents that have marks.
-    pub async fn marked_documents(&self, class: Class) -> Result<BTreeSet<String>, StoreError> {
-        let mut keys = BTreeSet::new();
-        for (marks, documents) in [(MARKS, ""), (sources::MARKS, sources::PREFIX)] {
-            let listed = self.bucket.list_all(marks, class).await?;
-            keys.extend(listed.iter().map(|mark| mark.key.replacen(marks, documents, 1)));
-        }
-        Ok(keys)
-    }
-
-    /// Gives a checksum and a mark to each lasting document that an earlier build has left without.
-    /// It reads only those whose versions are not in `seen`, and one that fails holds up no other.
-    pub async fn protect_documents(&self, seen: &mut SeenDocuments) -> Result<(), StoreError> {
-        let class = Class::Background;
-        let mut listed = Vec::new();
-        for prefix in [
-            "secrets/",
-            project::PREFIX,
-            sources::PREFIX,
-            tallies::PREFIX,
-            usage::PREFIX,
-            webhooks::PREFIX,
-        ] {
-            listed.extend(self.bucket.list_all(prefix, class).await?);
-        }
-        listed.retain(|it| !it.key.starts_with(sources::MARKS));
-        listed.retain(|it| it.etag.is_none() || seen.0.get(&it.key) != it.etag.as_ref());
-        let mut marks = BTreeSet::new();
-        if !listed.is_empty() {
-            marks = self.marked_documents(class).await?;
-        }
-        let marks = &marks;
-        let protect = |Listed { key, etag, .. }| async move {
-            let is_sound = self.add_checksum::<Versioned<IgnoredAny>>(&key, 2).await?;
-            if is_sound && !marks.contains(&key) {
-                self.mark(&key, class).await?;
+    /// Reads the document and writes what `change` makes of it, and begins again if that write fails.
+    /// A write that failed may have landed, so `change` may be given its own result.
+    pub async fn update<R, E, F>(&self, mut change: impl FnMut(Option<T>) -> F) -> Result<R, E>
+    where
+        T: Serialize,
+        E: From<FenceError>,
+        F: Future<Output = Result<Change<T, R>, E>>,
+    {
+        for attempt in 0..self.attempts {
+            if attempt > 0 {
+                self.fence.env.sleep(self.fence.env.jitter(SHORT_PAUSE)).await;
             }
-            Ok(etag.map(|etag| (key, etag)))
-        };
-        let mut outcome = self.add_checksum::<fleet::FleetRecord>(fleet::KEY, 1).await.map(drop);
-        let mut results = stream::iter(listed).map(protect).buffer_unordered(SECRET_CALLS_AT_ONCE);
-        while let Some(result) = results.next().await {
-            outcome = outcome.and(result.map(|version| seen.0.extend(version)));
+            let (last, version) = self.read().await?.unzip();
+            let (next, outcome) = match change(last).await? {
+                Change::Keep(outcome) => return Ok(outcome),
+                Change::Write(next, outcome) => (next, outcome),
+            };
+            if self.write(next, version).await.is_ok() {
+                return Ok(outcome);
+            }
         }
-        outcome
-    }
-
-    /// Returns whether there is a `T` at `key`. Its bytes are kept, and so are fields that `T` lacks.
-    async fn add_checksum<T: DeserializeOwned>(
-        &self,
-        key: &str,
-        depth: usize,
-    ) -> Result<bool, StoreError> {
-        let object = match self.bucket.get(key, Part::Whole, Class::Background).await {
-            Err(StoreError::NotFound) => return Ok(false),
-            object => object?,
-        };
-        let is_sound = json::decode::<T>(&object.bytes).is_some();
-        if is_sound && json::matches_checksum(&object.bytes).is_none() {
-            let body = vec![json::with_checksum(&object.bytes, depth).into()];
-            self.bucket.put(key, body, Condition::Matches(object.etag), Class::Background).await?;
-        }
-        Ok(is_sound)
-    }
-
-    /// The same for a document that will be removed, and so leaves no mark.
-    pub(crate) async fn put_document(
-        &self,
-        key: &str,
-        value: &(impl Serialize + Sync),
-        read: Option<ETag>,
-        class: Class,
-    ) -> Result<ETag, StoreError> {
-        let condition = read.map_or(Condition::Absent, Condition::Matches);
-        self.bucket.put(key, vec![encode(value).into()], condition, class).await
+        Err(FenceError::from(StoreError::Busy).into())
     }
 }

@@ -1,11 +1,12 @@
 //! JSON with a checksum, which a reader that does not know of it passes over.
 //!
 //! An object has it as a last field, `checksum`. Any other value has no place for a field, so it is
-//! followed by a line of blanks and tabs, one for each bit. JSON that ends in neither is taken as it
-//! is, because earlier builds and operators write that.
+//! [wrapped](encode_in) in an object. Up to format 6 it is followed by a line of blanks and tabs instead, one
+//! for each bit. JSON that ends in neither is taken as it is, because earlier builds and operators write that.
 
-use serde::Serialize;
+use roost_types::Formats;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 const FIELD: &[u8] = br#","checksum":""#;
 const DIGITS: usize = 16;
@@ -14,6 +15,21 @@ const BLANKS: usize = 64;
 /// The bytes of `value`, with their checksum.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     encode_at_depth(value, 1)
+}
+
+/// The same for a `value` that may be no object, in the encoding of the fleet's format.
+pub fn encode_in(formats: &Formats, value: &impl Serialize) -> Vec<u8> {
+    let bytes = encode(value);
+    if formats.has_v7() && !bytes.ends_with(b"}") {
+        encode(&Wrapped { wrapped: value })
+    } else {
+        bytes
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Wrapped<T> {
+    wrapped: T,
 }
 
 /// The same, with the field in the object that the last `depth` braces end.
@@ -31,7 +47,11 @@ pub(crate) fn with_checksum(json: &[u8], depth: usize) -> Vec<u8> {
 
 /// The value in `bytes`, unless they are damaged.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    serde_json::from_slice(bytes).ok().filter(|_| matches_checksum(bytes) != Some(false))
+    let value = match bytes.starts_with(br#"{"wrapped":"#) {
+        true => serde_json::from_slice(bytes).map(|Wrapped { wrapped }| wrapped),
+        false => serde_json::from_slice(bytes),
+    };
+    value.ok().filter(|_| matches_checksum(bytes) != Some(false))
 }
 
 /// None if there is no checksum.
@@ -57,7 +77,7 @@ fn blanks(json: &[u8]) -> [u8; BLANKS] {
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
+    use roost_types::FleetFormat;
 
     use super::*;
     use crate::document::Versioned;
@@ -78,6 +98,18 @@ mod tests {
             let is_safe = decode::<T>(&damaged).is_none_or(|read| read == value);
             assert!(is_safe, "{}", damaged.escape_ascii());
         }
+    }
+
+    #[test]
+    fn a_list_has_its_checksum_in_a_field_once_the_fleet_has_format_7() {
+        let (formats, list) = (Formats::up_to(FleetFormat::V7), vec![7]);
+        assert_eq!(encode_in(&formats, &list), encode(&list));
+        formats.advance_to(FleetFormat::V7);
+        let mut bytes = encode_in(&formats, &list);
+        assert!(bytes.starts_with(br#"{"wrapped":[7],"checksum":""#));
+        assert_eq!(decode(&bytes), Some(list));
+        bytes[12] = b'8';
+        assert_eq!(decode::<Vec<u8>>(&bytes), None);
     }
 
     #[test]

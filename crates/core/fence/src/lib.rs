@@ -11,7 +11,7 @@
 //! | `notices/<whose>` | changes when the hosts should look for what gossip will not bring | [`notice`] |
 //! | `forks/<parent>/<share>/<child>…` | a fork needs its parent's packs | [`fork`] |
 //! | `projects/<name>` | a project's quotas, and what counts against them | [`project`] |
-//! | `sources/<project>` | the tokens that may be behind credentials which name none | [`sources`] |
+//! | `sources/<project>` | the keys that may have made the tokens which name no maker | [`sources`] |
 //! | `secrets/keys`, `secrets/of/<project>/<name>` | the fleet's data keys, and a project's secret | [`data_keys`], [`secret`] |
 //! | `usage/<host>`, `usage-copies/<host>` | what each project's machines have used on the hosts of one name | [`usage`] |
 //! | `holdings/<incarnation>` | what each of projects' machines amounts to | [`holdings`] |

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_chunks::PackId;
-use roost_store::{Class, ETag, Listed, StoreError};
+use roost_store::{Class, Listed};
 use roost_types::{Kind, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::document::{Change, Contents, Document, Version};
 use crate::record::RequestId;
 use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
@@ -106,41 +107,42 @@ pub struct Reservation {
     pub until_unix_ms: u64,
 }
 
+impl Contents for Project {
+    const WHAT: &'static str = "a project's record";
+
+    fn revision(&mut self) -> Option<&mut u64> {
+        Some(&mut self.revision)
+    }
+}
+
 #[roost_types::boxed]
 impl Fence {
-    /// The record of the project `name`, if there has ever been one.
+    /// The record of the project `name`.
+    pub fn project(&self, name: &Name, class: Class) -> Document<'_, Project> {
+        self.document(format!("{PREFIX}{name}"), class)
+    }
+
+    /// Its contents, if there has ever been such a project.
     pub async fn read_project(
         &self,
         name: &Name,
         class: Class,
-    ) -> Result<Option<(Project, ETag)>, FenceError> {
-        self.read_document(format!("{PREFIX}{name}"), "a project's record", class).await
-    }
-
-    /// Writes the revision after `project`, in place of the one that was `read`. After any error it may
-    /// have landed.
-    pub async fn write_project(
-        &self,
-        name: &Name,
-        project: Project,
-        read: Option<ETag>,
-    ) -> Result<ETag, StoreError> {
-        let project = Project { revision: project.revision + 1, ..project };
-        self.write_document(format!("{PREFIX}{name}"), &project, read, Class::Waiting).await
+    ) -> Result<Option<(Project, Version)>, FenceError> {
+        self.project(name, class).read().await
     }
 
     /// Reads the record of the project `name`, and takes off the mark of any delete.
     pub async fn keep_project(&self, name: &Name) -> Result<Option<Project>, FenceError> {
-        for _ in 0..CLAIM_ATTEMPTS {
-            let Some((mut project, etag)) = self.read_project(name, Class::Waiting).await? else {
-                return Ok(None);
-            };
-            let is_marked = project.stage == Stage::Open && project.delete_mark.take().is_some();
-            if !is_marked || self.write_project(name, project.clone(), Some(etag)).await.is_ok() {
-                return Ok(Some(project));
-            }
-        }
-        Err(StoreError::Busy.into())
+        let unmark = |last: Option<Project>| async move {
+            Ok(match last {
+                Some(it) if it.stage == Stage::Open && it.delete_mark.is_some() => {
+                    let kept = Project { delete_mark: None, ..it };
+                    Change::Write(kept.clone(), Some(kept))
+                }
+                last => Change::Keep(last),
+            })
+        };
+        self.project(name, Class::Waiting).with_attempts(CLAIM_ATTEMPTS).update(unmark).await
     }
 
     /// The names that projects have had, in order.

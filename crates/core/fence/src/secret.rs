@@ -3,12 +3,13 @@
 //! A secret's record is emptied and never removed, since a delete has no condition, and could land late.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_store::{Class, ETag};
+use roost_store::Class;
 use roost_types::egress::Domain;
 use roost_types::{Code, Error, Instant, Name, Pairs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::document::{Contents, Version};
 use crate::tuning::SECRET_CALLS_AT_ONCE;
 use crate::{Fence, FenceError};
 
@@ -49,7 +50,7 @@ pub struct Secret<M = Pairs> {
     pub updated_unix_ms: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct SecretRecord<M = Pairs> {
     /// Tells each write from every other, so that its writer can see whether it has landed.
     write: u64,
@@ -57,6 +58,10 @@ struct SecretRecord<M = Pairs> {
     /// Makes the record of a secret that is about to be made long enough to be listed.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     padding: String,
+}
+
+impl<M> Contents for SecretRecord<M> {
+    const WHAT: &'static str = "a secret's record";
 }
 
 /// Whether a secret's name may have `letter`.
@@ -93,8 +98,8 @@ impl Fence {
         &self,
         key: &str,
         class: Class,
-    ) -> Result<Option<(SecretRecord<M>, ETag)>, FenceError> {
-        self.read_document(key.into(), "a secret's record", class).await
+    ) -> Result<Option<(SecretRecord<M>, Version)>, FenceError> {
+        self.document(key.into(), class).read().await
     }
 
     /// Replaces the secret at `key` with what `change` makes of it, and returns that.
@@ -109,6 +114,7 @@ impl Fence {
         change: impl Fn(Option<Secret>) -> Result<Option<Secret>, Error>,
     ) -> Result<Option<Secret>, Error> {
         let (write, mut attempts, class) = (self.env.random(), 0, Class::Waiting);
+        let document = self.document::<SecretRecord>(key.into(), class);
         let changing = async {
             loop {
                 let (last, mut etag) = self.read_secret_record(key, class).await?.unzip();
@@ -130,15 +136,14 @@ impl Fence {
                     let padding = " ".repeat(EMPTY_RECORD_BYTES as usize);
                     let intent: SecretRecord =
                         SecretRecord { write: self.env.random(), secret: None, padding };
-                    let Ok(written) = self.write_document(key.into(), &intent, etag, class).await
-                    else {
+                    let Ok(written) = document.write(intent, etag).await else {
                         self.back_off(attempts).await;
                         continue;
                     };
                     etag = Some(written);
                     check().await?;
                 }
-                if self.write_document(key.into(), &next, etag, class).await.is_ok() {
+                if document.write(next.clone(), etag).await.is_ok() {
                     return Ok::<_, Error>(next.secret);
                 }
                 self.back_off(attempts).await;

@@ -1,52 +1,41 @@
-//! Which of a project's tokens may be behind the credentials that name none, and when those tokens ended.
+//! Which of a project's keys may have made its machine tokens that name no maker. A *key* is a token for
+//! a whole project.
 //!
-//! Such a credential ends with the first token to end that could have derived it. That is one which stood
-//! beside a host of an earlier release, and which had not ended before the credential could exist.
-//!
-//! This is an object of its own, since such a host drops the fields that it does not know from a project's
-//! record. Without it ended credentials would work again, so its loss counts as damage.
+//! Only builds up to `4f9b157d` made such tokens. Each ends with the first to end of the keys that could
+//! have made it. Those are listed once, and the record never changes after that. Without it ended tokens
+//! would work again, so its loss counts as damage.
 
 use std::collections::BTreeMap;
 
-use roost_store::{Class, ETag, Part, StoreError};
+use roost_store::{Class, Part, StoreError};
 use roost_types::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::document::mark_of;
+use crate::document::{Change, Contents, Document, mark_of};
 use crate::tuning::CLAIM_ATTEMPTS;
 use crate::{Fence, FenceError};
 
 /// What the keys of these records begin with.
 pub const PREFIX: &str = "sources/";
-/// Their marks lie apart from the others, where that release's `roost fsck` would take each for a loss.
+/// Their marks lie apart from the others.
 pub const MARKS: &str = "sources/_written/";
 
-/// A credential that does not name the token which it was derived from.
-#[derive(Clone, Copy, Debug)]
-pub enum Unattributed<'a> {
-    /// One that cannot be older than this date, in milliseconds.
-    Since(u64),
-    /// The machine token with this id. It has no date.
-    Token(&'a Name),
-}
-
-/// What is known of one project. A *key* is a token for the whole project.
+/// What is known of one project.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sources {
-    /// The keys that may have derived such credentials, and when each ends.
-    pub keys: BTreeMap<Name, u64>,
+    /// The keys that may have made such tokens, and when each ends.
+    keys: BTreeMap<Name, u64>,
     /// When they were listed.
     listed_unix_ms: u64,
-    /// Whether no host of an earlier release ran then.
-    pub is_complete: bool,
+    /// Whether no host that makes such tokens ran then, so that the list is final.
+    is_complete: bool,
     /// For each machine token, a date that is after every end which it is known to have followed.
     machine_tokens: BTreeMap<Name, u64>,
     /// The last end of any key, listed or not.
     any_end_unix_ms: u64,
-    /// The last end of a key that may have derived such credentials.
-    pub end_unix_ms: u64,
-    /// The last such end that has taken effect. That waits until no old host runs, since until then a
-    /// program could get no other credential that every host accepts. It is never undone.
+    /// The last end of a key that may have made such tokens.
+    end_unix_ms: u64,
+    /// The same. Hosts of format 6 go by this one.
     refused_unix_ms: u64,
 }
 
@@ -58,135 +47,123 @@ pub struct Census {
     pub machine_tokens: Vec<Name>,
     /// The date.
     pub unix_ms: u64,
-    /// Whether a host of an earlier release runs.
-    pub has_old_host: bool,
 }
 
 impl Sources {
-    fn date_of(&self, credential: Unattributed) -> Option<u64> {
-        match credential {
-            Unattributed::Since(unix_ms) => Some(unix_ms.max(1)),
-            Unattributed::Token(id) => self.machine_tokens.get(id).copied(),
-        }
+    /// The keys that must all stand for `token` to, and when each ends. None if it has ended already.
+    pub fn makers_of(&self, token: &Name) -> Option<&BTreeMap<Name, u64>> {
+        let date = *self.machine_tokens.get(token)?;
+        (self.end_unix_ms < date && date <= self.listed_unix_ms).then_some(&self.keys)
     }
 
-    /// Whether `credential` has ended for good.
-    pub fn refuses(&self, credential: Unattributed) -> bool {
-        self.date_of(credential).is_some_and(|date| date <= self.refused_unix_ms)
-    }
-
-    /// Whether the list was made after `credential`. A later one shows that an old host has come back.
-    pub fn covers(&self, credential: Unattributed) -> bool {
-        self.is_complete && self.date_of(credential).is_some_and(|it| it <= self.listed_unix_ms)
-    }
-
-    /// Notes that `key` ends at this date.
-    pub fn note_end(&mut self, key: &Name, unix_ms: u64) {
+    /// Notes that `key` ends at this date. A complete list needs no note, since the key's end shows.
+    fn note_end(&mut self, key: &Name, unix_ms: u64) {
         self.any_end_unix_ms = self.any_end_unix_ms.max(unix_ms);
         self.keys.entry(key.clone()).and_modify(|end| *end = unix_ms);
     }
 
-    /// Takes in `census`, so as to judge the credential that has been `shown`, if any has.
-    pub fn update(&mut self, census: &Census, shown: Option<Unattributed>) {
-        let is_open = census.has_old_host || !shown.map_or(self.is_complete, |it| self.covers(it));
+    /// Makes the final list.
+    fn complete(&mut self, Census { mut keys, machine_tokens, unix_ms }: Census) {
         let unseen = self.listed_unix_ms.max(self.end_unix_ms) + 1;
-        let dated = |id: &Name| (id.clone(), *self.machine_tokens.get(id).unwrap_or(&unseen));
-        self.machine_tokens = census.machine_tokens.iter().map(dated).collect();
+        let dated = |id: Name| (id.clone(), *self.machine_tokens.get(&id).unwrap_or(&unseen));
+        self.machine_tokens = machine_tokens.into_iter().map(dated).collect();
 
-        let mut last_end = self.end_unix_ms;
-        if is_open {
-            last_end = last_end.max(self.any_end_unix_ms);
-            for (id, &expiry) in &census.keys {
-                match expiry <= census.unix_ms {
-                    true => last_end = last_end.max(expiry),
-                    false => _ = self.keys.entry(id.clone()).or_insert(expiry),
-                }
+        let mut last_end = self.end_unix_ms.max(self.any_end_unix_ms);
+        for (id, &end) in &self.keys {
+            keys.entry(id.clone()).and_modify(|expiry| *expiry = end.min(*expiry));
+            if end <= unix_ms || !keys.contains_key(id) {
+                // If nobody has noted its revocation, all that is known is that it stood when listed.
+                last_end =
+                    last_end.max(self.listed_unix_ms).max(if end <= unix_ms { end } else { 0 });
             }
         }
-        self.keys.retain(|id, &mut end| {
-            let stands = census.unix_ms < end && census.keys.contains_key(id);
-            if !stands {
-                // An old host notes no revocation, so all that is known is that the key stood when listed.
-                let end = if end <= census.unix_ms { end } else { self.any_end_unix_ms };
-                last_end = last_end.max(end).max(self.listed_unix_ms);
-            }
-            stands
-        });
-        if is_open {
-            // Another host's clock may be ahead of this one's.
-            let shown = shown.and_then(|it| self.date_of(it)).unwrap_or(0);
-            self.listed_unix_ms = self.listed_unix_ms.max(census.unix_ms).max(shown);
-            self.is_complete = !census.has_old_host;
-        }
-        if self.keys.is_empty() {
-            last_end = last_end.max(self.listed_unix_ms);
-        }
-        self.end_unix_ms = last_end;
-        if !census.has_old_host {
-            self.refused_unix_ms = last_end;
-        }
+        let expired = keys.extract_if(.., |_, end| *end <= unix_ms);
+        last_end = expired.map(|(_, end)| end).fold(last_end, u64::max);
+        self.listed_unix_ms = unix_ms.max(unseen);
+        self.end_unix_ms = if keys.is_empty() { self.listed_unix_ms } else { last_end };
+        (self.keys, self.refused_unix_ms, self.is_complete) = (keys, self.end_unix_ms, true);
     }
+}
+
+impl Contents for Sources {
+    const WHAT: &'static str = "a list of tokens";
 }
 
 #[roost_types::boxed]
 impl Fence {
-    /// The record of `project`, and its version. It is empty if there has never been one.
-    pub async fn read_sources(
+    fn sources(&self, project: &Name, class: Class) -> Document<'_, Sources> {
+        self.document(format!("{PREFIX}{project}"), class)
+    }
+
+    /// The record of `project`. It is empty if there has never been one.
+    pub async fn read_sources(&self, project: &Name, class: Class) -> Result<Sources, FenceError> {
+        let found = self.sources(project, class).read().await?;
+        self.unless_lost(project, found.map(|it| it.0), class).await
+    }
+
+    async fn unless_lost(
         &self,
         project: &Name,
+        found: Option<Sources>,
         class: Class,
-    ) -> Result<(Sources, Option<ETag>), FenceError> {
-        let key = format!("{PREFIX}{project}");
-        let read = || self.read_document(key.clone(), "a list of tokens", class);
-        if let Some((sources, etag)) = read().await? {
-            return Ok((sources, Some(etag)));
+    ) -> Result<Sources, FenceError> {
+        if let Some(sources) = found {
+            return Ok(sources);
         }
+        let key = format!("{PREFIX}{project}");
         match self.bucket.get(&mark_of(&key), Part::Whole, class).await {
-            Err(StoreError::NotFound) => return Ok(Default::default()),
+            Err(StoreError::NotFound) => return Ok(Sources::default()),
             mark => mark?,
         };
         // Both may have been written since the first read.
-        let (sources, etag) = read().await?.ok_or(FenceError::Missing { key })?;
-        Ok((sources, Some(etag)))
+        Ok(self.sources(project, class).read().await?.ok_or(FenceError::Missing { key })?.0)
     }
 
-    /// Replaces the version that was `read`. After any error the write may have landed.
-    pub async fn write_sources(
+    /// The complete list of `project`. If there is none yet, it is made from a `census`.
+    pub async fn complete_sources<E: From<FenceError>, F: Future<Output = Result<Census, E>>>(
         &self,
         project: &Name,
-        sources: &Sources,
-        read: Option<ETag>,
-        class: Class,
-    ) -> Result<(), StoreError> {
-        self.write_document(format!("{PREFIX}{project}"), sources, read, class).await.map(drop)
+        census: impl Fn() -> F,
+    ) -> Result<Sources, E> {
+        let (census, class) = (&census, Class::Waiting);
+        let complete = |found| async move {
+            let mut sources = self.unless_lost(project, found, class).await?;
+            if sources.is_complete {
+                return Ok(Change::Keep(sources));
+            }
+            sources.complete(census().await?);
+            Ok(Change::Write(sources.clone(), sources))
+        };
+        self.sources(project, class).update(complete).await
     }
 
-    /// Notes when a key of `project` ends. Call it before writing the tombstone, which has no date.
+    /// Notes when a key of `project` ends, and says whether the tokens that name no maker end with it. Call it
+    /// before writing the tombstone, which has no date.
     pub async fn note_end_of_key(
         &self,
         project: &Name,
         key: &Name,
         unix_ms: u64,
         class: Class,
-    ) -> Result<(), FenceError> {
-        for _ in 0..CLAIM_ATTEMPTS {
-            let (mut sources, etag) = match self.read_sources(project, class).await {
-                // No credential is accepted on the word of a damaged record.
-                Err(error) if error.is_damage() => return Ok(()),
-                read => read?,
-            };
-            sources.note_end(key, unix_ms);
-            if self.write_sources(project, &sources, etag, class).await.is_ok() {
-                return Ok(());
+    ) -> Result<bool, FenceError> {
+        let note = |found| async move {
+            let mut sources = self.unless_lost(project, found, class).await?;
+            if sources.is_complete {
+                return Ok::<_, FenceError>(Change::Keep(sources.keys.contains_key(key)));
             }
+            sources.note_end(key, unix_ms);
+            Ok(Change::Write(sources, true))
+        };
+        match self.sources(project, class).with_attempts(CLAIM_ATTEMPTS).update(note).await {
+            // No token is accepted on the word of a damaged record.
+            Err(error) if error.is_damage() => Ok(false),
+            outcome => outcome,
         }
-        Err(StoreError::Busy.into())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Unattributed::{Since, Token};
     use super::*;
 
     const NEVER: u64 = u64::MAX;
@@ -195,54 +172,47 @@ mod tests {
         text.parse().unwrap()
     }
 
-    fn upgraded(unix_ms: u64, keys: &[(&str, u64)], machine_tokens: &[&str]) -> Census {
+    fn census(unix_ms: u64, keys: &[(&str, u64)], machine_tokens: &[&str]) -> Census {
         let keys = keys.iter().map(|&(id, expiry)| (name(id), expiry)).collect();
-        let machine_tokens = machine_tokens.iter().copied().map(name).collect();
-        Census { keys, machine_tokens, unix_ms, has_old_host: false }
+        Census { keys, machine_tokens: machine_tokens.iter().copied().map(name).collect(), unix_ms }
     }
 
-    fn mixed(unix_ms: u64, keys: &[(&str, u64)], machine_tokens: &[&str]) -> Census {
-        Census { has_old_host: true, ..upgraded(unix_ms, keys, machine_tokens) }
+    fn makers(sources: &Sources, token: &str) -> Option<Vec<String>> {
+        Some(sources.makers_of(&name(token))?.keys().map(Name::to_string).collect())
     }
 
     #[test]
-    fn an_expiry_before_the_first_list_counts_whether_or_not_the_key_has_been_collected() {
+    fn a_token_rests_on_every_key_that_was_listed_with_it_and_ends_if_there_is_none() {
+        let (mut some, mut none) = <(Sources, Sources)>::default();
+        some.complete(census(30, &[("a", NEVER), ("b", 40)], &["child"]));
+        assert_eq!(makers(&some, "child").unwrap(), ["a", "b"]);
+        assert_eq!(makers(&some, "unlisted"), None);
+        none.complete(census(30, &[], &["child"]));
+        assert_eq!(makers(&none, "child"), None);
+    }
+
+    #[test]
+    fn an_expiry_before_the_list_counts_whether_or_not_the_key_has_been_collected() {
         let (kept, mut collected) = <(Sources, Sources)>::default();
         collected.note_end(&name("short"), 20);
         let keys = [("lasting", NEVER), ("short", 20)];
         for (mut sources, keys) in [(kept, &keys[..]), (collected, &keys[..1])] {
-            sources.update(&upgraded(30, keys, &["child"]), None);
-            assert!(sources.refuses(Since(10)) && sources.refuses(Token(&name("child"))));
-            assert!(!sources.refuses(Since(25)));
+            sources.complete(census(30, keys, &["child"]));
+            assert_eq!(makers(&sources, "child"), None);
         }
     }
 
+    /// Hosts of format 6 left such a list while hosts of `4f9b157d` ran beside them.
     #[test]
-    fn a_rotation_beside_an_old_host_ends_only_what_came_before_it_whoever_revokes() {
-        for is_noted in [true, false] {
-            let mut sources = Sources::default();
-            sources.update(&mixed(15, &[("old", NEVER)], &["early"]), None);
-            if is_noted {
-                sources.note_end(&name("old"), 20);
-                sources.update(&mixed(20, &[("new", NEVER)], &["early"]), None);
-            }
-            assert!(!sources.refuses(Since(10)));
-            sources.update(&upgraded(30, &[("new", NEVER)], &["early", "late"]), None);
-            let all = [Since(10), Token(&name("early")), Since(25), Token(&name("late"))];
-            assert_eq!(all.map(|it| sources.refuses(it)), [true, true, false, false]);
-            sources.update(&upgraded(40, &[("newer", NEVER)], &["early", "late"]), None);
-            assert_eq!(all.map(|it| sources.refuses(it)), [true; 4]);
-        }
-    }
-
-    #[test]
-    fn a_roll_back_revives_nothing_and_what_it_derives_ends_with_a_later_key() {
-        let mut sources = Sources::default();
-        sources.update(&upgraded(20, &[], &[]), None);
-        sources.update(&upgraded(40, &[("later", 50)], &[]), Some(Since(30)));
-        assert!(sources.refuses(Since(10)) && !sources.refuses(Since(30)));
-        sources.update(&upgraded(50, &[("later", 50), ("last", NEVER)], &[]), Some(Since(30)));
-        sources.update(&mixed(60, &[("last", NEVER)], &[]), None);
-        assert!(sources.refuses(Since(30)));
+    fn a_key_that_has_gone_from_an_incomplete_list_ends_only_the_tokens_that_were_on_it() {
+        let mut sources = Sources {
+            keys: [(name("old"), NEVER)].into(),
+            listed_unix_ms: 15,
+            machine_tokens: [(name("early"), 1)].into(),
+            ..Sources::default()
+        };
+        sources.complete(census(30, &[("new", NEVER)], &["early", "late"]));
+        assert_eq!(makers(&sources, "early"), None);
+        assert_eq!(makers(&sources, "late").unwrap(), ["new"]);
     }
 }

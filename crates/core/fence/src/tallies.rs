@@ -1,21 +1,23 @@
 //! The counts of the events that one project's webhooks have not taken, or the operator's.
 //!
-//! They are not in the record of those webhooks, because an earlier release drops the fields that it does
-//! not know whenever it writes that. This record too is never removed.
+//! They are not in the record of those webhooks, which every host reads and which must not wait for
+//! these writes. This record too is never removed.
 //!
 //! A tally lacks the events that came after it. So a webhook also shows its latest *gap*, which is the end
 //! of a lease whose holder had not seen to its events. The lease itself tells of that until it is removed,
 //! and the operator's record does from then on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_store::{Class, ETag, StoreError};
+use roost_store::Class;
 use roost_types::{IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::document::{Change, Contents, Document};
 use crate::record::RequestId;
-use crate::tuning::GAP_READS_AT_ONCE;
+use crate::tuning::{CLAIM_ATTEMPTS, GAP_READS_AT_ONCE};
 use crate::webhooks::{self, Webhook, key};
 use crate::{Fence, FenceError};
 
@@ -78,27 +80,42 @@ impl Tallies {
     }
 }
 
+impl Contents for Tallies {
+    const WHAT: &'static str = "a record of tallies";
+
+    fn revision(&mut self) -> Option<&mut u64> {
+        Some(&mut self.revision)
+    }
+}
+
 #[roost_types::boxed]
 impl Fence {
-    /// The tallies of `project`, or of the operator, if there have ever been any.
-    pub async fn read_tallies(
-        &self,
-        project: Option<&Name>,
-        class: Class,
-    ) -> Result<Option<(Tallies, ETag)>, FenceError> {
-        self.read_document(key(PREFIX, project), "a record of tallies", class).await
+    /// The record of the tallies of `project`, or of the operator.
+    pub fn tallies(&self, project: Option<&Name>, class: Class) -> Document<'_, Tallies> {
+        self.document(key(PREFIX, project), class)
     }
 
-    /// Writes the revision after `tallies`, in place of the one that was `read`. After any error it may
-    /// have landed.
-    pub async fn write_tallies(
+    /// Records that no event of `project` waits on the process whose first incarnation was `source`.
+    pub async fn clear_waiting(
         &self,
         project: Option<&Name>,
-        tallies: Tallies,
-        read: Option<ETag>,
-    ) -> Result<ETag, StoreError> {
-        let tallies = Tallies { revision: tallies.revision + 1, ..tallies };
-        self.write_document(key(PREFIX, project), &tallies, read, Class::Waiting).await
+        source: IncarnationId,
+    ) -> Result<(), FenceError> {
+        let clear = |last: Option<Tallies>| {
+            let mut next = last.unwrap_or_default();
+            let own = next.webhooks.iter_mut().filter_map(|it| it.tallies.get_mut(&source));
+            let cleared: u64 = own.map(|it| std::mem::take(&mut it.waiting)).sum();
+            ready(Ok(if cleared > 0 { Change::Write(next, ()) } else { Change::Keep(()) }))
+        };
+        self.tallies(project, Class::Flush).with_attempts(CLAIM_ATTEMPTS).update(clear).await
+    }
+
+    /// Whether the lease of `holder` is still there, and says that it saw to its events before it exited.
+    pub async fn has_handed_events_over(&self, holder: IncarnationId) -> Result<bool, FenceError> {
+        match self.read_lease(holder, Class::Waiting).await {
+            Err(error) if error.is_damage() => Ok(false),
+            lease => Ok(lease?.is_some_and(|it| it.record.owes_no_events)),
+        }
     }
 
     /// The date of the latest gap. The leases of the hosts that seem `alive` are not read.
@@ -117,7 +134,7 @@ impl Fence {
             stream::iter(Vec::from_iter(silent.map(gap_of))).buffer_unordered(GAP_READS_AT_ONCE);
         let gaps: Vec<_> = gaps.try_collect().await?;
         // This is read last, since a gap is put there before its lease is removed.
-        let recorded = self.read_tallies(None, class).await?.and_then(|it| it.0.gap_unix_ms);
+        let recorded = self.tallies(None, class).read().await?.and_then(|it| it.0.gap_unix_ms);
         Ok(gaps.into_iter().fold(recorded, Option::max))
     }
 
@@ -127,16 +144,18 @@ impl Fence {
         if self.bucket.list(webhooks::PREFIX, None, class).await?.objects.is_empty() {
             return Ok(());
         }
-        let (last, etag) = match self.read_tallies(None, class).await {
-            // Whoever asks is told of the damage, which must not keep every lease in the bucket.
-            Err(error) if error.is_damage() => return Ok(()),
-            read => read?.unzip(),
+        let raise = |last: Option<Tallies>| {
+            let last = last.unwrap_or_default();
+            ready(Ok::<_, FenceError>(match last.gap_unix_ms < gap_unix_ms {
+                true => Change::Write(Tallies { gap_unix_ms, ..last }, ()),
+                false => Change::Keep(()),
+            }))
         };
-        let last = last.unwrap_or_default();
-        if last.gap_unix_ms < gap_unix_ms {
-            self.write_tallies(None, Tallies { gap_unix_ms, ..last }, etag).await?;
+        match self.tallies(None, Class::Waiting).with_attempts(1).update(raise).await {
+            // Whoever asks is told of the damage, which must not keep every lease in the bucket.
+            Err(error) if error.is_damage() => Ok(()),
+            outcome => outcome,
         }
-        Ok(())
     }
 }
 

@@ -1,12 +1,13 @@
 //! The events that a host had yet to deliver when it exited. They are here until another has delivered them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roost_store::{Class, ETag, StoreError};
+use roost_store::{Class, StoreError};
 use roost_types::{Event, IncarnationId, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::document::{Contents, Version};
 use crate::{Fence, FenceError};
 
 /// What the keys of these records begin with.
@@ -21,6 +22,18 @@ pub struct Undelivered {
     pub owed: Vec<Owed>,
     /// The host that is delivering them. Others leave them alone while it lives.
     pub heir: Option<IncarnationId>,
+    /// The tallies which may still say that events wait on the host that left this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_tallies: Option<StaleTallies>,
+}
+
+/// The [tallies](crate::tallies) of a process that has exited. No event waits there, so its heir corrects them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StaleTallies {
+    /// Its first incarnation.
+    pub source: IncarnationId,
+    /// The projects whose records have them. The operator is None.
+    pub projects: BTreeSet<Option<Name>>,
 }
 
 /// What one project's webhooks have yet to get.
@@ -32,11 +45,17 @@ pub struct Owed {
     pub by_webhook: BTreeMap<Name, Vec<u32>>,
 }
 
+impl Contents for Undelivered {
+    const WHAT: &'static str = "undelivered events";
+    const IS_LASTING: bool = false;
+}
+
 #[roost_types::boxed]
 impl Fence {
     /// Leaves events under a new `id`. After any error they may have landed.
     pub async fn leave_undelivered(&self, id: u64, left: &Undelivered) -> Result<(), StoreError> {
-        self.put_document(&format!("{PREFIX}{id:016x}"), left, None, Class::Waiting).await.map(drop)
+        let key = format!("{PREFIX}{id:016x}");
+        self.document(key, Class::Waiting).write(left.clone(), None).await.map(drop)
     }
 
     /// The keys of all that has been left.
@@ -48,8 +67,8 @@ impl Fence {
     pub async fn read_undelivered(
         &self,
         key: &str,
-    ) -> Result<Option<(Undelivered, ETag)>, FenceError> {
-        self.read_document(key.into(), "undelivered events", Class::Flush).await
+    ) -> Result<Option<(Undelivered, Version)>, FenceError> {
+        self.document(key.into(), Class::Flush).read().await
     }
 
     /// Replaces the version that was `read`, to name another heir.
@@ -57,9 +76,9 @@ impl Fence {
         &self,
         key: &str,
         left: &Undelivered,
-        read: ETag,
+        read: Version,
     ) -> Result<(), StoreError> {
-        self.put_document(key, left, Some(read), Class::Flush).await.map(drop)
+        self.document(key.into(), Class::Flush).write(left.clone(), Some(read)).await.map(drop)
     }
 
     /// Removes it, once it has been delivered.

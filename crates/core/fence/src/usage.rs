@@ -9,7 +9,8 @@ use roost_store::{Class, Condition, ETag, StoreError};
 use roost_types::{HostName, IncarnationId, Kind, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, FenceError, document};
+use crate::document::{self, Contents, Version};
+use crate::{Fence, FenceError};
 
 /// What the keys of usage records begin with.
 pub const PREFIX: &str = "usage/";
@@ -27,7 +28,7 @@ pub struct HostUsage {
     pub spent: BTreeMap<Name, Spent>,
     /// The incarnation that wrote it last.
     pub holder: Option<IncarnationId>,
-    /// The machines that it owns, by project. Hosts of an earlier release say no more than this of them.
+    /// The machines that it owns, by project.
     pub held: BTreeMap<Name, Held>,
 }
 
@@ -106,6 +107,10 @@ fn key(prefix: &str, host: &HostName) -> String {
     format!("{prefix}{host}{SUFFIX}")
 }
 
+impl Contents for HostUsage {
+    const WHAT: &'static str = "a usage record";
+}
+
 #[roost_types::boxed]
 impl Fence {
     /// The record of `host` or its copy, whichever `prefix` says.
@@ -114,8 +119,8 @@ impl Fence {
         prefix: &str,
         host: &HostName,
         class: Class,
-    ) -> Result<Option<(HostUsage, ETag)>, FenceError> {
-        self.read_document(key(prefix, host), "a usage record", class).await
+    ) -> Result<Option<(HostUsage, Version)>, FenceError> {
+        self.document(key(prefix, host), class).read().await
     }
 
     /// The record of `host`, if it has one. A damaged one gives its copy's contents with its own version, so
@@ -124,8 +129,8 @@ impl Fence {
         &self,
         host: &HostName,
         class: Class,
-    ) -> Result<Option<(HostUsage, ETag)>, FenceError> {
-        let read = self.fetch_document(key(PREFIX, host), "a usage record", class).await?;
+    ) -> Result<Option<(HostUsage, Version)>, FenceError> {
+        let read = self.document(key(PREFIX, host), class).fetch().await?;
         match read {
             None => Ok(None),
             Some((Ok(record), etag)) => Ok(Some((record, etag))),
@@ -144,9 +149,10 @@ impl Fence {
         &self,
         host: &HostName,
         usage: &HostUsage,
-        read: Option<ETag>,
-    ) -> Result<ETag, StoreError> {
-        let record = self.write_document(key(PREFIX, host), usage, read, Class::Flush);
+        read: Option<Version>,
+    ) -> Result<Version, StoreError> {
+        let document = self.document(key(PREFIX, host), Class::Flush);
+        let record = document.write(usage.clone(), read);
         let (record, copy) =
             futures::join!(record, self.write_usage_copy(host, usage, Condition::None));
         copy.and(record)
@@ -155,10 +161,9 @@ impl Fence {
     /// Brings the copy up to a `record` that was read, since hosts of an earlier release keep none.
     pub async fn copy_usage(&self, host: &HostName, record: &HostUsage) -> Result<(), FenceError> {
         let (key, class) = (key(COPIES, host), Class::Background);
-        let condition = match self.fetch_document::<HostUsage>(key, "a usage record", class).await?
-        {
+        let condition = match self.document::<HostUsage>(key, class).fetch().await? {
             Some((Ok(copy), _)) if copy.has_all_times_of(record) => return Ok(()),
-            Some((_, etag)) => Condition::Matches(etag),
+            Some((_, version)) => Condition::Matches(version.etag),
             None => Condition::Absent,
         };
         Ok(self.write_usage_copy(host, record, condition).await?)

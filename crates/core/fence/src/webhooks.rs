@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use roost_store::{Class, ETag, StoreError};
+use roost_store::Class;
 use roost_types::{EventKind, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::Fence;
+use crate::document::{Contents, Document};
 use crate::record::RequestId;
-use crate::{Fence, FenceError};
 
 /// What the keys of these records begin with.
 pub const PREFIX: &str = "webhooks/";
@@ -61,27 +62,18 @@ pub fn project_of(prefix: &str, key: &str) -> Option<Option<Name>> {
     (name != OPERATOR).then(|| name.parse()).transpose().ok()
 }
 
-#[roost_types::boxed]
-impl Fence {
-    /// The webhooks of `project`, or of the operator, if there has ever been one.
-    pub async fn read_webhooks(
-        &self,
-        project: Option<&Name>,
-        class: Class,
-    ) -> Result<Option<(Webhooks, ETag)>, FenceError> {
-        self.read_document(key(PREFIX, project), "a record of webhooks", class).await
-    }
+impl Contents for Webhooks {
+    const WHAT: &'static str = "a record of webhooks";
 
-    /// Writes the revision after `webhooks`, in place of the one that was `read`. After any error it may
-    /// have landed.
-    pub async fn write_webhooks(
-        &self,
-        project: Option<&Name>,
-        webhooks: Webhooks,
-        read: Option<ETag>,
-    ) -> Result<ETag, StoreError> {
-        let webhooks = Webhooks { revision: webhooks.revision + 1, ..webhooks };
-        self.write_document(key(PREFIX, project), &webhooks, read, Class::Waiting).await
+    fn revision(&mut self) -> Option<&mut u64> {
+        Some(&mut self.revision)
+    }
+}
+
+impl Fence {
+    /// The record of the webhooks of `project`, or of the operator.
+    pub fn webhooks(&self, project: Option<&Name>, class: Class) -> Document<'_, Webhooks> {
+        self.document(key(PREFIX, project), class)
     }
 }
 

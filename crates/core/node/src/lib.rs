@@ -83,8 +83,6 @@ mod tuning;
 mod uploads;
 mod zones;
 
-pub use roost_fence::sources::Unattributed;
-
 pub use admission::{Access, Credential, GuestConnections, GuestQueue, QueueTicket};
 pub use api::events::{EventList, News};
 pub use api::{

@@ -24,8 +24,7 @@ const UPLOADS: &str = "builds/files/";
 const PARTS: &str = "builds/parts/";
 
 const ADVICE_ON_SOURCES: &str = "Put back a copy. Or delete it and its mark in sources/_written/, \
-    and at once revoke one of the project's tokens, which ends all that an earlier release has \
-    derived from any of them.";
+    and at once revoke one of the project's tokens, which ends the machine tokens that name no maker.";
 
 /// Each data key that something is encrypted under, and what that is.
 #[derive(Default)]
@@ -234,10 +233,10 @@ async fn read_document(
     }
     if let Some(project) = webhooks::project_of(tallies::PREFIX, key) {
         let advice = "Delete it, and those webhooks' `given_up` starts again from 0. The operator's also has every webhook's last gap.";
-        return Some((fence.read_tallies(project.as_ref(), class).await.map(drop), advice));
+        return Some((fence.tallies(project.as_ref(), class).read().await.map(drop), advice));
     }
     let project = webhooks::project_of(webhooks::PREFIX, key)?;
-    let read = fence.read_webhooks(project.as_ref(), class).await.map(|read| {
+    let read = fence.webhooks(project.as_ref(), class).read().await.map(|read| {
         let all = read.iter().flat_map(|(webhooks, _)| webhooks.by_name.values());
         needed.note(&key, all.filter_map(|it| data_keys::id_in(&it.settings.secret)));
     });

@@ -172,3 +172,44 @@ fn seeds_with_projects_delete_some_and_break_no_promise() {
     assert_eq!(outcomes.iter().find_map(|it| it.violation.as_ref()), None);
     assert!(outcomes.iter().any(|it| it.counts.get("projects deleted") > Some(&2)));
 }
+
+/// Such a token, and no list of its possible makers, is what `4f9b157d` left.
+#[test]
+fn a_token_that_names_no_maker_ends_with_any_key_that_could_have_made_it_and_with_no_later_one() {
+    use roost_store::Backend;
+    for is_shown_first in [true, false] {
+        scenario_times(2, hosts(1), async |world| {
+            let (host, id) = (&world.hosts()[0], |id| name(id).within(Some(&name("alpha"))));
+            let revoke = async |id: Name| {
+                let revoke =
+                    |node: Node| async move { node.for_project(None).revoke_token(&id).await };
+                call_as(host, "alpha", revoke).await.unwrap();
+            };
+            let stands = async || {
+                let ask = |node: Node| async move {
+                    node.possible_makers_stand(&name("alpha"), &id("child"), node.deadline()).await
+                };
+                call_as(host, "alpha", ask).await.unwrap()
+            };
+            make_project(host, "alpha", Quotas::default()).await;
+            for key in ["first", "second"] {
+                make_token(host, id(key)).await.unwrap();
+            }
+            let child = TokenInfo { id: id("child"), expires_unix_ms: u64::MAX };
+            let machines = vec![(name("vole"), roost_types::Life(roost_types::Epoch(1)))];
+            let make = |node: Node| async move { node.create_token(child, machines).await };
+            call_as(host, "alpha", make).await.unwrap();
+            let list = ["sources/alpha", "sources/_written/alpha"].map(String::from);
+            world.store.delete(&list).await.unwrap();
+
+            if is_shown_first {
+                make_token(host, id("later")).await.unwrap();
+                revoke(id("later")).await;
+                assert!(stands().await);
+            }
+            revoke(id("second")).await;
+            make_token(host, id("last")).await.unwrap();
+            assert!(!stands().await);
+        });
+    }
+}

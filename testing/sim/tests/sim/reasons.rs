@@ -208,7 +208,7 @@ fn a_wake_beside_a_commit_outlives_its_host_and_undoes_no_later_suspend() {
     }
 }
 
-/// P1411. A witness of an earlier build hears of no wake either.
+/// P1411.
 #[test]
 fn a_wake_that_no_witness_hears_of_is_marked_at_once() {
     scenario_times(4, Setup { flushes_memory: true, ..hosts(3) }, async |world| {

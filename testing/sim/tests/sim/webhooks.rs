@@ -360,21 +360,26 @@ fn an_exit_shows_as_a_gap_only_if_it_could_not_see_to_its_events() {
     }
 }
 
-/// W1353.
+/// W1611. The bucket is too slow for the last tally of a host that exits.
 #[test]
-#[should_panic(expected = "the figures say that nothing was lost")]
-fn known_bug_an_event_that_a_crash_takes_before_its_tally_is_counted_nowhere() {
-    scenario_times(8, hosts(2), async |world| {
+fn a_planned_exit_on_a_slow_bucket_shows_neither_a_gap_nor_a_loss() {
+    scenario_times(3, hosts(2), async |world| {
         let (_receiver, vole) = (receive(world), populate(world, "vole", 1, 0).await.remove(0));
-        world.pass_ms(15_000).await;
         make(&world.hosts()[0], "not for vole0").await;
-        world.call(Ask::Checkpoint.of(&vole)).await.expect("all is well");
         let (owner, others) = owner_and_others(world, &vole);
-        assert!(world.kill(&owner));
-        world.send_crash_monitor(&owner).await;
-        world.pass_ms(60_000).await;
-        let backlog = call(&others[0], async |node, name| node.webhook_backlog(&name).await).await;
-        assert_ne!(backlog.given_up, 0, "the figures say that nothing was lost");
+        world.call(Ask::Delete.of(&vole)).await.expect("all is well");
+        world.pass_ms(6000).await;
+        let (pending, _) = pending_and_given_up(&others[0]).await;
+        assert_ne!(pending, 0);
+
+        let slow = bucket(Some(&owner), roost_sim::Symptom::Delayed(1100, 0));
+        let slow = world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..slow });
+        exit(world, &owner).await;
+        drop(slow);
+        assert_eq!(pending_and_given_up(&others[0]).await.1, 0);
+        assert!(world.until(seconds(300), || world.oracle().lease_count() == 1).await);
+        assert_eq!(pending_and_given_up(&others[0]).await, (pending, 0));
+        assert_eq!(gap_unix_ms(&others[0]).await, None);
     });
 }
 

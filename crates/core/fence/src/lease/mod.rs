@@ -80,9 +80,8 @@ pub struct LeaseRecord {
     ended_unix_ms: Option<u64>,
     /// Whether its holder ended it with every event delivered to its webhooks, or else left in the bucket.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    owes_no_events: bool,
-    /// Whether its holder accepts links, access tokens and upload URLs that name the tokens which they
-    /// were derived from. Hosts hand those out only while every holder does.
+    pub(crate) owes_no_events: bool,
+    /// Always true. Beside a holder that lacks it, hosts of format 6 hand out credentials that name no source.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_sources: bool,
     /// Once it has ended, its holder's latest [wakes](crate::wakes) as far as whoever ended it knew them.

@@ -217,22 +217,20 @@ async fn a_stopped_fleet_is_never_raised_over_an_old_host_that_is_just_starting(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_entry_is_read_only_under_its_own_name_and_by_a_host_that_has_its_format() {
+async fn an_entry_is_read_only_under_its_own_name() {
     let store = MemoryBackend::default();
-    let ((_, old), (_, new)) = (process(&store, 1, OLD), process(&store, 2, NEW));
+    let (_, new) = process(&store, 2, NEW);
     join(&new, "k").await.unwrap();
     let (own, other) = (LogName::volume(&crate::name()), LogName::volume(&"x".parse().unwrap()));
-    let (log, first) = (new.log(own.clone()), Position::default());
+    let (log, first) = (new.log(own), Position::default());
     log.claim(None, Epoch(1), crate::state(0), Class::Waiting).await.unwrap();
     let bytes = store.get(&log.entry(first).key(), Part::Whole).await.unwrap().bytes;
     let copy = new.log(other);
     store.put(&copy.entry(first).key(), vec![bytes], Condition::None).await.unwrap();
 
     assert!(log.read(first, Class::Waiting).await.unwrap().is_some());
-    for log in [copy, old.log(own)] {
-        let read = log.read(first, Class::Waiting).await;
-        assert!(matches!(read, Err(FenceError::Unreadable { .. })), "{read:?}");
-    }
+    let read = copy.read(first, Class::Waiting).await;
+    assert!(matches!(read, Err(FenceError::Unreadable { .. })), "{read:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -70,7 +70,7 @@ impl Node {
     pub(super) async fn check_slots_for(&self, wanted: usize, needs: Drivers) -> Result<()> {
         loop {
             let local = self.local();
-            let SlotCount { free, is_whole, is_exact } =
+            let SlotCount { free, is_whole } =
                 self.in_time(count_slots(&local, wanted, needs)).await?;
             let is_late = local.env.now() + SET_MADE_WITHIN >= self.deadline();
             let why = if free.now >= wanted {
@@ -80,7 +80,7 @@ impl Node {
                 "the free slots are kept for machines that have no host"
             } else if free.soon >= wanted {
                 "the free slots are being taken, or their hosts are stopping"
-            } else if is_whole && (is_exact || is_late) {
+            } else if is_whole {
                 let why = format!("{wanted} forks need as many slots, and {} are free", free.soon);
                 return Err(Code::FleetFull.because(why));
             } else {
@@ -98,9 +98,6 @@ struct SlotCount {
     free: FreeSlots,
     /// Whether every host is in it.
     is_whole: bool,
-    /// False if a host of an older build could not say how many it has. The replica then stands in, and
-    /// must be given time to catch up.
-    is_exact: bool,
 }
 
 /// The free slots of the hosts with these drivers. No other host is asked if this one has all that are `wanted`.
@@ -109,27 +106,22 @@ async fn count_slots(
     wanted: usize,
     needs: Drivers,
 ) -> Result<SlotCount> {
-    let (free, gossip) = (local.machines.free_slots(), local.gossip());
+    let free = local.machines.free_slots();
     if free.now >= wanted && local.machines.summary().drivers.covers(needs) {
-        return Ok(SlotCount { free, is_whole: false, is_exact: true });
+        return Ok(SlotCount { free, is_whole: false });
     }
     let survey = survey(local).await?;
     let able = survey.vacancies.iter().filter(|(_, drivers)| drivers.covers(needs));
     let able = Vec::from_iter(able.map(|(host, _)| host.clone()));
     let ask = |host: Incarnation| async move {
-        (host.id, call_on(local, &host, Call::FreeSlots, local.env.now() + PING_TIMEOUT).await)
+        call_on(local, &host, Call::FreeSlots, local.env.now() + PING_TIMEOUT).await
     };
     let answers: Vec<_> = stream::iter(able).map(ask).buffered(FAN_OUT).collect().await;
     let is_whole = survey.is_whole && local.lease.is_live();
-    let mut count = SlotCount { free: FreeSlots::default(), is_whole, is_exact: true };
-    for (id, answer) in answers {
-        let free = match (answer, gossip.member(id)) {
-            (Ok(Answer::FreeSlots(free)), _) => free,
-            (Err(RouteError::Failed(_)), Some(Member { summary, .. })) => {
-                count.is_exact = false;
-                let soon = (summary.slots as usize).saturating_sub(gossip.owned_by(id)).max(1);
-                FreeSlots { now: if summary.draining { 0 } else { soon }, soon }
-            }
+    let mut count = SlotCount { free: FreeSlots::default(), is_whole };
+    for answer in answers {
+        let free = match answer {
+            Ok(Answer::FreeSlots(free)) => free,
             _ => {
                 count.is_whole = false;
                 continue;

@@ -1,7 +1,7 @@
 //! Lists of the machines that match a filter.
 //!
 //! The replica's index finds them, off the threads that serve requests and only a few searches at a
-//! time. A row lacks its labels if they are large, or if it was sent in format 5. The owners of those
+//! time. A row lacks its labels if they are large, or if it was stored in format 5. The owners of those
 //! machines are asked, up to a limit for each page.
 
 use std::collections::BinaryHeap;

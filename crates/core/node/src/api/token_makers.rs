@@ -1,19 +1,13 @@
 //! What a project's token makes: how many tokens that may be, and what becomes of them when it is revoked.
 
 use std::collections::BTreeMap;
-use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_fence::lease::LeaseState;
 use roost_fence::record::{State, Token};
-use roost_store::Class;
-use roost_types::{Code, IncarnationId, Instant, LogName, Name, Result, Value};
+use roost_types::{Code, Instant, LogName, Name, Result, Value};
 
 use super::{Node, TokenInfo};
 use crate::tuning::api::{MAX_PROJECT_TOKENS, STATUS_TIMEOUT, TOKEN_LOOKUPS_AT_ONCE};
-
-/// What each member's lease has said to [`Node::all_hosts_check_sources`]. None is read twice.
-pub(crate) type SourceCheckers = tokio::sync::Mutex<BTreeMap<IncarnationId, bool>>;
 
 /// Which tokens are for whole projects. A row does not say, so this is read from the bucket, once for each.
 #[derive(Default)]
@@ -63,16 +57,16 @@ impl Node {
     }
 
     /// Takes the tokens that `maker` made off the record. They have ended with it already, so this only
-    /// keeps them out of lists and counts, and its caller does not wait long for it. With `unattributed`, those
+    /// keeps them out of lists and counts, and its caller does not wait long for it. If it `ends_unnamed`, those
     /// that name no maker go too.
-    pub(super) async fn sweep_tokens_made_by(&self, maker: Name, unattributed: bool) {
+    pub(super) async fn sweep_tokens_made_by(&self, maker: Name, ends_unnamed: bool) {
         let node = Self { call: None, token: None, ..self.clone() }.for_project(maker.project());
         let (swept, is_swept) = tokio::sync::oneshot::channel();
         self.env().spawn(async move {
             let (node, maker) = (&node, &maker);
             let has_ended = |token: &Token| match &token.maker {
                 Some(its) => its == maker,
-                None => unattributed && !token.machines.is_empty(),
+                None => ends_unnamed && !token.machines.is_empty(),
             };
             let sweep = |TokenInfo { id, .. }| async move {
                 let read = node.host.replica.read(&LogName::token(&id), node.deadline()).await;
@@ -88,28 +82,6 @@ impl Node {
             drop(swept.send(all.buffer_unordered(TOKEN_LOOKUPS_AT_ONCE).try_collect::<()>().await));
         });
         let _ = self.env().timeout_at(self.soon(), is_swept).await;
-    }
-
-    /// False if some host is known to refuse credentials that name the tokens which they were derived from.
-    pub async fn all_hosts_check_sources(&self) -> bool {
-        let mut members = BTreeMap::from_iter(self.host.gossip.statuses());
-        members.retain(|&id, _| !self.host.gossip.has_ended(id));
-        let (deadline, mut known) = (self.soon(), self.state.source_checkers.lock().await);
-        known.retain(|id, _| members.contains_key(id));
-        known.insert(self.local().id(), true);
-        let read = |id| async move {
-            let lease = self.host.fence.read_lease(id, Class::Waiting).await.ok()?;
-            let held = lease.map(|it| it.record).filter(|it| it.state == LeaseState::Held);
-            Some((id, held.is_none_or(|it| it.checks_sources)))
-        };
-        let unknown = Vec::from_iter(members.into_keys().filter(|id| !known.contains_key(id)));
-        let reads = stream::iter(unknown).map(read).buffer_unordered(TOKEN_LOOKUPS_AT_ONCE);
-        let noting = reads.for_each(|found| {
-            known.extend(found);
-            ready(())
-        });
-        let _ = self.env().timeout_at(deadline, noting).await;
-        known.values().all(|checks| *checks)
     }
 
     /// When to stop waiting for something that the call can do without.

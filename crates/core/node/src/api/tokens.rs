@@ -89,7 +89,7 @@ impl Node {
         let Some(project) = id.project() else { return create.await };
         let record = self.open_project(&project).await?;
         if is_projects {
-            Box::pin(self.list_sources_before_a_token(&project)).await?;
+            Box::pin(self.list_sources_before_a_key(&project)).await?;
         }
         let life = record.life();
         create.await?;
@@ -138,20 +138,20 @@ impl Node {
         let (log, deadline) = (LogName::token(&self.stored_name(id)?), self.deadline());
         let (fence, class) = (&self.host.fence, Class::Waiting);
         let project = self.in_time(Box::pin(project_of_key(fence, &log, class))).await?;
-        // The note is for a host that dies after the revocation, which does not wait long for it.
-        let mut is_noted = false;
+        let note = |project| fence.note_end_of_key(project, &log.name, self.unix_time_ms(), class);
+        // The note comes first in case this host dies, but the revocation does not wait long for it.
+        let mut noted = None;
         if let Some(project) = &project {
-            let noting = fence.note_end_of_key(project, &log.name, self.unix_time_ms(), class);
-            let noted = self.env().timeout_at(self.soon(), Box::pin(noting)).await;
-            is_noted = matches!(noted, Ok(Ok(())));
+            noted = self.env().timeout_at(self.soon(), Box::pin(note(project))).await.ok();
         }
         let revoked = self.see_through(revoke_token(local, log.clone(), class)).await;
-        if let Some(project) = project.filter(|_| revoked.is_ok()) {
-            let ends_unattributed = Box::pin(self.end_unattributed_with(&project, &log.name)).await;
-            self.sweep_tokens_made_by(log.name.clone(), ends_unattributed == Ok(true)).await;
-            if !is_noted {
-                ends_unattributed.map_err(Error::after_possible_effect)?;
-            }
+        if let Some(project) = project.as_ref().filter(|_| revoked.is_ok()) {
+            let ends_unnamed = match noted {
+                Some(Ok(ends)) => Ok(ends),
+                _ => self.in_time(Box::pin(note(project))).await,
+            };
+            self.sweep_tokens_made_by(log.name.clone(), ends_unnamed == Ok(true)).await;
+            ends_unnamed.map_err(Error::after_possible_effect)?;
         }
         self.or_delete_damaged(revoked, log, deadline).await
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use roost_fence::FenceError;
-use roost_fence::undelivered::{Owed, Undelivered};
+use roost_fence::undelivered::{Owed, StaleTallies, Undelivered};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Event, IncarnationId, Name};
 
@@ -23,10 +23,12 @@ pub(super) struct Inherited {
     events: Vec<Weak<Event>>,
     /// By project, those that no sender has yet.
     unqueued: BTreeMap<Option<Name>, Inheritance>,
+    /// Those of the host that left it, until they have been corrected.
+    stale_tallies: Option<StaleTallies>,
 }
 
 impl From<Undelivered> for Inherited {
-    fn from(Undelivered { events, owed, .. }: Undelivered) -> Self {
+    fn from(Undelivered { events, owed, stale_tallies, .. }: Undelivered) -> Self {
         let event_at = |position: u32| events.get(position as usize).cloned();
         let inheritance = |Owed { project, by_webhook }| {
             let events_of =
@@ -34,7 +36,7 @@ impl From<Undelivered> for Inherited {
             (project, by_webhook.into_iter().map(events_of).collect())
         };
         let unqueued = owed.into_iter().map(inheritance).collect();
-        Self { events: events.iter().map(Arc::downgrade).collect(), unqueued }
+        Self { events: events.iter().map(Arc::downgrade).collect(), unqueued, stale_tallies }
     }
 }
 
@@ -43,7 +45,7 @@ impl Deliveries {
     pub(super) async fn hand_over(&self) -> bool {
         self.has_handed_over.store(true, SeqCst);
         self.count_undelivered();
-        let left = self.take_undelivered();
+        let left = Undelivered { stale_tallies: self.stale_tallies(), ..self.take_undelivered() };
         let leaving = async {
             while self.fence.leave_undelivered(self.env.random(), &left).await.is_err() {
                 self.env.sleep(SHORT_PAUSE).await;
@@ -52,7 +54,8 @@ impl Deliveries {
         let (events, bytes) =
             (left.events.len(), left.events.iter().map(|it| it.bytes()).sum::<usize>());
         let by = self.env.now() + LEAVE_EVENTS_FOR + LEAVE_EACH_MIB_FOR * (bytes >> 20) as u32;
-        if events > 0 && self.env.timeout_at(by, leaving).await.is_err() {
+        let is_needed = events > 0 || left.stale_tallies.is_some();
+        if is_needed && self.env.timeout_at(by, leaving).await.is_err() {
             tracing::warn!(events, "the bucket is away, so events that await webhooks are lost");
             return false;
         }
@@ -64,7 +67,8 @@ impl Deliveries {
     /// Deletes the objects with all of whose events this host is done.
     async fn delete_inherited(&self, is_done: impl Fn(&Weak<Event>) -> bool) {
         let keys: Vec<_> = (self.inherited.lock().iter())
-            .filter(|(_, it)| it.unqueued.is_empty() && it.events.iter().all(&is_done))
+            .filter(|(_, it)| it.unqueued.is_empty() && it.stale_tallies.is_none())
+            .filter(|(_, it)| it.events.iter().all(&is_done))
             .map(|(key, _)| key.clone())
             .collect();
         for key in keys {
@@ -112,7 +116,7 @@ impl Deliveries {
                 let is_anothers = |heir| heir != me && alive.contains(&heir);
                 must_look = !self.take_all_left(me, is_anothers).await.unwrap_or(false);
             }
-            self.queue_inherited().await;
+            futures::join!(self.queue_inherited(), self.correct_stale_tallies());
             let is_delivered =
                 |event: &Weak<_>| event.strong_count() == 0 && !self.has_handed_over.load(SeqCst);
             self.delete_inherited(is_delivered).await;
@@ -162,6 +166,23 @@ impl Deliveries {
                 if self.read_and_inherit(project.clone(), &inheritance).await {
                     self.inherited.lock().get_mut(&key).map(|it| it.unqueued.remove(&project));
                 }
+            }
+        }
+    }
+
+    /// Takes the inherited events out of the tallies of the hosts that left them, where they would count as lost.
+    async fn correct_stale_tallies(&self) {
+        let stale: Vec<_> = (self.inherited.lock().iter())
+            .filter_map(|(key, it)| Some((key.clone(), it.stale_tallies.clone()?)))
+            .collect();
+        for (key, StaleTallies { source, projects }) in stale {
+            let mut is_done = true;
+            for project in projects {
+                let cleared = self.fence.clear_waiting(project.as_ref(), source).await;
+                is_done &= cleared.err().is_none_or(|error| error.is_damage());
+            }
+            if is_done && let Some(inherited) = self.inherited.lock().get_mut(&key) {
+                inherited.stale_tallies = None;
             }
         }
     }

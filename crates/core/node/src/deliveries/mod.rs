@@ -46,7 +46,7 @@ pub trait Courier: Send + Sync + 'static {
 pub struct Backlog {
     /// How many events are waiting, or are being posted.
     pub pending: u64,
-    /// How many have been given up, or lost with a host. Only a host of an earlier build answers with any.
+    /// How many have been given up, or lost with a host. A host answers with none, since the tallies have them.
     pub given_up: u64,
     /// When and why a host's latest post failed, if one's did.
     pub failure: Option<(u64, String)>,
@@ -140,7 +140,7 @@ impl Deliveries {
 
     /// The same, which also gives them the events that another host has left. Returns whether it has.
     async fn read_and_inherit(self: &Arc<Self>, project: Option<Name>, left: &Inheritance) -> bool {
-        let read = self.fence.read_webhooks(project.as_ref(), Class::Flush).await;
+        let read = self.fence.webhooks(project.as_ref(), Class::Flush).read().await;
         let mut subscribers = self.subscribers.lock();
         if self.has_handed_over.load(SeqCst) {
             return false;

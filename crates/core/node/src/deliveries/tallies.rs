@@ -1,13 +1,14 @@
 //! Keeping count, in the bucket, of the events that a webhook has not taken. So neither a restart nor a
 //! crash hides a loss from its owner. Nothing is written for a webhook that keeps up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::join_all;
 use roost_fence::FenceError;
 use roost_fence::record::RequestId;
 use roost_fence::tallies::{Tally, WebhookTallies};
+use roost_fence::undelivered::StaleTallies;
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{IncarnationId, Instant, Name};
@@ -84,7 +85,8 @@ impl Deliveries {
     }
 
     /// Records the last counts of a host that exits. What was waiting is given up, unless it `has_left` that
-    /// for another host. Returns whether this has worked. If not, the exit counts as a crash.
+    /// for another host, which then also corrects the counts of those. So if this fails, it matters only to
+    /// events that were given up. Returns whether all of those are recorded.
     pub(super) async fn write_last_tallies(&self, me: IncarnationId, has_left: bool) -> bool {
         for count in self.counts.lock().values_mut().flat_map(|it| it.by_webhook.values_mut()) {
             let waiting = std::mem::take(&mut count.waiting);
@@ -99,7 +101,21 @@ impl Deliveries {
             let _alone = self.writing_tallies.lock().await;
             join_all(self.unrecorded(me).into_iter().map(write)).await;
         };
-        self.env.timeout(LAST_TALLY_FOR, writing).await.is_ok()
+        let _ = self.env.timeout(LAST_TALLY_FOR, writing).await;
+        let is_recorded = |it: &Count| it.given_up == it.recorded.map_or(0, |it| it.given_up);
+        self.counts.lock().values().flat_map(|it| it.by_webhook.values()).all(is_recorded)
+    }
+
+    /// The tallies that may say that events wait here, if there are any.
+    pub(super) fn stale_tallies(&self) -> Option<StaleTallies> {
+        // A write that is under way may be about to say so.
+        let may_say_so = |it: &Count| {
+            it.is_in_doubt || it.waiting > 0 || it.recorded.is_some_and(|it| it.waiting > 0)
+        };
+        let all = self.counts.lock();
+        let stale = all.iter().filter(|(_, it)| it.by_webhook.values().any(may_say_so));
+        let projects = BTreeSet::from_iter(stale.map(|(project, _)| project.clone()));
+        (!projects.is_empty()).then(|| StaleTallies { source: self.log.source(), projects })
     }
 
     /// Takes in what the senders have counted.
@@ -158,10 +174,10 @@ impl Deliveries {
         next_at: Instant,
     ) -> Result<(), FenceError> {
         self.counts.lock().entry(project.clone()).or_default().write_at = next_at;
-        let (read, etag) = self.fence.read_tallies(project.as_ref(), Class::Flush).await?.unzip();
+        let (read, etag) = self.fence.tallies(project.as_ref(), Class::Flush).read().await?.unzip();
         let (mut record, mut written) = (read.unwrap_or_default(), BTreeMap::new());
         // These are read second, so a webhook that has tallies and is not among them has been deleted.
-        let webhooks = self.fence.read_webhooks(project.as_ref(), Class::Flush).await?;
+        let webhooks = self.fence.webhooks(project.as_ref(), Class::Flush).read().await?;
         let webhooks = webhooks.map(|it| it.0.by_name).unwrap_or_default();
         record.webhooks.retain(|tallies| webhooks.values().any(|it| tallies.are_of(it)));
         self.counts.lock().entry(project.clone()).or_default().by_webhook.retain(|name, count| {
@@ -175,7 +191,7 @@ impl Deliveries {
             true
         });
         if !written.is_empty() {
-            self.fence.write_tallies(project.as_ref(), record, etag).await?;
+            self.fence.tallies(project.as_ref(), Class::Waiting).write(record, etag).await?;
         }
         for (name, count) in &mut self.counts.lock().entry(project).or_default().by_webhook {
             if let Some((_, tally)) = written.remove(name).filter(|it| it.0 == count.request) {

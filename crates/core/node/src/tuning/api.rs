@@ -119,7 +119,7 @@ pub const LOGS_READ_TO_TIDY: usize = 64;
 pub const UNLISTED_READ_AT_ONCE: usize = 64;
 /// For how long what such a log said counts, if its machine may be running.
 pub const UNLISTED_KNOWN_FOR: Duration = Duration::from_secs(30);
-/// With more logs than this to read, a quota goes by the sums that hosts of an earlier release give.
+/// With more logs than this to read, a quota goes by the sums in usage records.
 pub const MAX_LOGS_READ_FOR_QUOTA: usize = 2048;
 /// For how long after a host has been missing the replica may lack what it did meanwhile.
 pub const DOUBTED_AFTER_ABSENCE: Duration = Duration::from_secs(60);

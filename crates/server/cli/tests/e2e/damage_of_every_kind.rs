@@ -139,9 +139,9 @@ async fn add_rare_kinds(lab: &Lab) {
         .await
         .unwrap();
     let gone = "gone".parse().unwrap();
-    fence.write_sources(&gone, &Default::default(), None, class).await.unwrap();
+    fence.note_end_of_key(&gone, &gone, 1, class).await.unwrap();
     fence.leave_undelivered(1, &Default::default()).await.unwrap();
-    fence.write_tallies(None, Default::default(), None).await.unwrap();
+    fence.tallies(None, class).write(Default::default(), None).await.unwrap();
     fence.write_usage(&"gone".parse().unwrap(), &Default::default(), None).await.unwrap();
     let holder = roost_types::IncarnationId(1);
     fence.write_holdings(holder, &Default::default(), Condition::None).await.unwrap();

@@ -150,7 +150,7 @@ async fn admit(
     let caller = caller.inspect_err(|_| audit::note_unchecked(parts, api))?;
     let project = match caller {
         Caller::Operator | Caller::Stranger => None,
-        _ => node.and_then(|node| api.tokens.source_of(node, bearer(&parts.headers)?)?.project()),
+        _ => api.tokens.source_of(bearer(&parts.headers)).and_then(|it| it.project()),
     };
     Connection::attribute(&parts.extensions, &caller, || project.clone());
     audit::note_caller(parts, api, &caller);

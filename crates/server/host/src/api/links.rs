@@ -63,14 +63,12 @@ pub async fn create(
     let moving = || Code::Unavailable.because(format!("machine {name} is moving"));
     let life = machine.life.ok_or_else(moving)?;
     let life_ms = u64::from(new.expires_in_s.map_or(DEFAULT_LIFE_S, NonZero::get)) * 1000;
-    let token = bearer(&headers);
-    let source =
-        token.and_then(|token| api.tokens.source_of(&call.node, token)).unwrap_or(Source::OPERATOR);
+    let source = api.tokens.source_of(bearer(&headers)).unwrap_or(Source::OPERATOR);
     let expires_unix_ms = source.expires_unix_ms.min(call.node.unix_time_ms() + life_ms);
     let link = Link { machine: name, life, port, source: Source { expires_unix_ms, ..source } };
-    let secret = match api.tokens.source_to_name(&call.node, token).await {
-        Some(_) => api.tokens.prove_link(&api.vault()?.keyring, link).await?,
-        None => api.tokens.sign_link(link),
+    let secret = match link.source.ids.is_empty() {
+        false => api.tokens.prove_link(&api.vault()?.keyring, link).await?,
+        true => api.tokens.sign_link(link),
     };
     let url = origin + &path_of_link(&secret);
     Ok(at_epoch(machine.epoch, (StatusCode::CREATED, Json(MadeLink { url, expires_unix_ms }))))

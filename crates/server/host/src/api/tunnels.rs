@@ -82,7 +82,7 @@ async fn open(
     })?;
     let ingress = request.extensions().get::<Arc<Ingress>>().ok_or_else(starting)?;
     let arrived = request.extensions().get::<ArrivedAt>().map_or_else(|| api.env.now(), |at| at.0);
-    let token = bearer(request.headers()).and_then(|token| api.tokens.source_of(&call.node, token));
+    let token = api.tokens.source_of(bearer(request.headers()));
     let mut tunnel =
         ingress.open_tunnel(target.name, destination, (call.credential(), token), arrived).await?;
     if target.if_epoch.is_some_and(|wanted| wanted != tunnel.epoch) {

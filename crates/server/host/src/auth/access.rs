@@ -33,7 +33,7 @@ impl Tokens {
         &self,
         machine: &MachineInfo,
         token: &[u8],
-        source: Option<&Source>,
+        source: &Source,
     ) -> Option<String> {
         if self.is_operators(token) || self.is_projects(token) {
             return self.derive(machine, true, source);
@@ -42,17 +42,8 @@ impl Tokens {
     }
 
     /// The same, for reaching only the machine's servers. E2B's users hand this one on to others.
-    pub fn for_traffic(
-        &self,
-        machine: &MachineInfo,
-        token: &[u8],
-        source: Option<&Source>,
-    ) -> Option<String> {
-        if source.is_some() || self.is_operators(token) || self.is_projects(token) {
-            return self.derive(machine, false, source);
-        }
-        // Some host reads no source yet. Of what it accepts, only the machine token itself ends in time.
-        self.for_sandbox(machine, token, None)
+    pub fn for_traffic(&self, machine: &MachineInfo, source: &Source) -> Option<String> {
+        self.derive(machine, false, source)
     }
 
     /// Whether `token` is of the kind that [`Tokens::for_traffic`] makes.
@@ -70,9 +61,10 @@ impl Tokens {
         &self,
         machine: &MachineInfo,
         runs_commands: bool,
-        source: Option<&Source>,
+        source: &Source,
     ) -> Option<String> {
-        let source = source.filter(|it| machine.project.is_some() || **it != Source::OPERATOR);
+        let source =
+            Some(source).filter(|it| machine.project.is_some() || **it != Source::OPERATOR);
         let claims = claims(&machine.name, machine.life?.unmarked(), runs_commands, source);
         // A sandbox that has just been made comes with no profile.
         let profile = machine.profile.as_ref().filter(|it| !it.purpose.is_sandbox());

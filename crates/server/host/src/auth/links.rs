@@ -29,6 +29,7 @@ pub(super) struct SignedLink {
     life: Life,
     port: Option<u16>,
     expires_unix_ms: u64,
+    /// Only an early build set this. Such a link is refused, since it may not name all that it rests on.
     maker: Option<Name>,
 }
 
@@ -45,7 +46,7 @@ impl Tokens {
     /// The secret of a new link that ends with the operator's token.
     pub fn sign_link(&self, Link { machine, life, port, source }: Link) -> String {
         let key = self.sandbox_key.get().expect("a host has joined its fleet before it serves");
-        let (expires_unix_ms, maker) = (source.expires_unix_ms, source.ids.into_iter().next());
+        let (expires_unix_ms, maker) = (source.expires_unix_ms, None);
         write(&Claims::Link(SignedLink { machine, life, port, expires_unix_ms, maker }), key)
     }
 
@@ -71,8 +72,8 @@ impl Tokens {
             return None;
         };
         let SignedLink { machine, life, port, expires_unix_ms, maker } = link;
-        let source = Source { ids: Vec::from_iter(maker), expires_unix_ms };
-        Some(Link { machine, life, port, source })
+        let source = Source { expires_unix_ms, ..Source::OPERATOR };
+        maker.is_none().then_some(Link { machine, life, port, source })
     }
 }
 

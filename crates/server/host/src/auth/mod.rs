@@ -105,7 +105,7 @@ enum Claims {
     Sandbox(Name, Life),
     /// Like an access token, but it runs no command.
     Traffic(Name, Life),
-    /// New in format 6. It is for the whole project, unless it names machines. Their list may end with
+    /// It is for the whole project, unless it names machines. Their list may end with
     /// the id of the token that made it, which is no machine's name.
     Project {
         secret: [u8; 16],
@@ -113,7 +113,7 @@ enum Claims {
         machines: Vec<(Name, Life)>,
         project: Name,
     },
-    /// New in format 6. It is no token: it counts only in a link's URL or cookie.
+    /// It is no token: it counts only in a link's URL or cookie.
     Link(links::SignedLink),
     /// In place of `Sandbox` or `Traffic`, if it was fetched with a token that is on record.
     Derived {
@@ -249,11 +249,16 @@ impl Tokens {
         if let (Claims::Sandbox(machine, _) | Claims::Traffic(machine, _), Some(node)) =
             (&claims, node)
             && has_our_tag
-            && !node.has_heard_of(machine)
         {
-            Box::pin(node.hear_of(machine, deadline)).await?;
+            if !node.has_heard_of(machine) {
+                Box::pin(node.hear_of(machine, deadline)).await?;
+            }
+            // An early build gave these for projects' machines too, and nothing says whose they are.
+            if node.shown_project_of(machine).flatten().is_some() {
+                return Ok(Caller::Stranger);
+            }
         }
-        let is_valid = match claims.source_in(node, token) {
+        let is_valid = match claims.source(token) {
             Some(source) if is_on_record || has_our_tag => {
                 source
                     .stands(node.ok_or_else(crate::error::starting)?, has_our_tag, deadline)

@@ -237,7 +237,7 @@ impl Ingress {
             caller = Caller::Stranger;
         }
         let token = token.filter(|_| !matches!(caller, Caller::Operator | Caller::Stranger));
-        let source = token.and_then(|token| tokens.source_of(node, token));
+        let source = tokens.source_of(token);
         Connection::attribute(&request.extensions, &caller, || source.as_ref()?.project());
         let credential = caller.at_address(machine);
         let grant = |basis| Some(Grant::new(env, node, basis));

@@ -109,8 +109,7 @@ impl Vault {
             serde_json::json!([idempotency_key, changes.value, changes.domains]).to_string();
         let asked = blake3::hash(asked.as_bytes()).to_string();
         let domains = changes.check()?;
-        // An earlier host would accept a first rule and not record its domains, so the others would refuse it.
-        let awaits_domains = domains.is_none() && node.all_hosts_check_sources().await;
+        let awaits_domains = domains.is_none();
         let new = Secret {
             request: match idempotency_key {
                 Some(_) => Some(self.encrypt_value(&key, &asked).await?),

@@ -1,14 +1,15 @@
 //! Making, changing and deleting webhooks.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::StreamExt;
+use roost_fence::document::Change;
 use roost_fence::project::ProjectLife;
 use roost_fence::tallies::WebhookTallies;
 use roost_fence::webhooks::{Webhook, WebhookSettings, Webhooks};
 use roost_gossip::Status;
 use roost_store::Class;
-use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Name, Result};
 
 use super::Node;
@@ -27,7 +28,7 @@ impl Node {
     /// The caller's webhooks. The operator's are sent the events of every machine.
     pub async fn webhooks(&self) -> Result<ByName> {
         let read =
-            self.in_time(self.host.fence.read_webhooks(self.project(), Class::Waiting)).await?;
+            self.in_time(self.host.fence.webhooks(self.project(), Class::Waiting).read()).await?;
         Ok(read.map(|it| it.0.by_name).unwrap_or_default())
     }
 
@@ -40,9 +41,10 @@ impl Node {
     pub async fn webhook_backlog(&self, name: &Name) -> Result<Backlog> {
         let _place = self.take_readers_place()?;
         let asking = self.ask_all(Call::WebhookBacklog(self.project.clone(), name.clone()));
+        let record = self.host.fence.tallies(self.project(), Class::Waiting);
         let (webhook, read, answers, absent) = futures::join!(
             self.webhook(name),
-            self.in_time(self.host.fence.read_tallies(self.project(), Class::Waiting)),
+            self.in_time(record.read()),
             asking.collect::<Vec<_>>(),
             self.host.absences.look_for_all()
         );
@@ -58,8 +60,14 @@ impl Node {
                     _ => Backlog { pending, ..Backlog::default() },
                 };
         }
-        // The other tallies are of hosts that have crashed.
-        sum.given_up += given_up + waiting.values().sum::<u64>();
+        // The other tallies are of hosts that have crashed, or that have left their events for an heir.
+        let lost = |(holder, count): (_, u64)| async move {
+            let has_handed_over = self.host.fence.has_handed_events_over(holder).await;
+            has_handed_over.map(|it| if it { 0 } else { count })
+        };
+        let lost = Vec::from_iter(waiting.into_iter().filter(|it| it.1 > 0).map(lost));
+        let lost = self.in_time(futures::future::try_join_all(lost)).await?;
+        sum.given_up += given_up + lost.into_iter().sum::<u64>();
         Ok(sum)
     }
 
@@ -147,28 +155,24 @@ impl Node {
         closing: Option<ProjectLife>,
         change: impl Fn(&mut ByName, bool) -> Result<T>,
     ) -> Result<T> {
-        let (env, fence, mut has_written) = (self.env(), &self.host.fence, false);
-        let changing = async {
-            loop {
-                let (last, etag) =
-                    fence.read_webhooks(self.project(), Class::Waiting).await?.unzip();
-                match self.project().zip(closing) {
-                    Some((project, life)) => self.check_closing(project, life).await?,
-                    None => drop(self.project_life().await?),
-                }
-                let last: Webhooks = last.unwrap_or_default();
-                let mut next = last.clone();
-                let outcome = change(&mut next.by_name, has_written)?;
-                has_written |= next != last;
-                let is_done = next == last && closing.is_none();
-                if is_done || fence.write_webhooks(self.project(), next, etag).await.is_ok() {
-                    return Ok::<_, Error>(outcome);
-                }
-                env.sleep(env.jitter(SHORT_PAUSE)).await;
+        let (env, change, has_written) = (self.env(), &change, &AtomicBool::new(false));
+        let apply = |last: Option<Webhooks>| async move {
+            match self.project().zip(closing) {
+                Some((project, life)) => self.check_closing(project, life).await?,
+                None => drop(self.project_life().await?),
             }
+            let last = last.unwrap_or_default();
+            let mut next = last.clone();
+            let outcome = change(&mut next.by_name, has_written.load(Relaxed))?;
+            has_written.fetch_or(next != last, Relaxed);
+            Ok::<_, Error>(match next == last && closing.is_none() {
+                true => Change::Keep(outcome),
+                false => Change::Write(next, outcome),
+            })
         };
-        let outcome = self.in_time(changing).await;
-        if !has_written {
+        let record = self.host.fence.webhooks(self.project(), Class::Waiting);
+        let outcome = self.in_time(record.update(apply)).await;
+        if !has_written.load(Relaxed) {
             return outcome;
         }
         let (node, (told, is_told)) = (self.clone(), tokio::sync::oneshot::channel());

@@ -231,16 +231,16 @@ impl Node {
             if make_copies.contains(&host) || etag.is_some() && copied.get(&host) == etag.as_ref() {
                 continue;
             }
-            if let Ok(Some((record, etag))) = fence.read_usage(&host, class).await {
+            if let Ok(Some((record, version))) = fence.read_usage(&host, class).await {
                 fence.copy_usage(&host, &record).await?;
-                copied.insert(host, etag);
+                copied.insert(host, version.etag);
             }
         }
         Ok(())
     }
 }
 
-/// What `owned` comes to for each project. Hosts of an earlier release go by this.
+/// What `owned` comes to for each project. A quota goes by this if it has too many logs to read.
 fn sums(owned: &Entries) -> BTreeMap<Name, Held> {
     let (mut held, mut counted) = (BTreeMap::<_, Held>::new(), BTreeSet::new());
     for (project, it) in owned {

@@ -14,17 +14,17 @@ mod meter;
 mod packs;
 mod quotas;
 mod readings;
-mod unattributed;
+mod unknown_makers;
 mod usage;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use roost_fence::document::Change;
 use roost_fence::project::{Project, ProjectLife, Quotas, Stage};
 use roost_store::Class;
-use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
 
 pub(super) use self::packs::{by_commit, kept_packs, union};
-pub(crate) use self::unattributed::project_of_key;
+pub(crate) use self::unknown_makers::project_of_key;
 pub use self::usage::ProjectUsage;
 use super::Node;
 use crate::admission::Credential;
@@ -36,7 +36,7 @@ use crate::tuning::api::PROJECT_READS_AT_ONCE;
 pub(crate) struct Projects {
     queues: quotas::Queues,
     meter: meter::Meter,
-    sources: unattributed::KnownSources,
+    sources: unknown_makers::KnownSources,
     readings: readings::Readings,
 }
 
@@ -161,22 +161,20 @@ impl Node {
         name: &Name,
         change: impl Fn(Option<Project>) -> Result<Project>,
     ) -> Result<Project> {
-        let (fence, mut has_written) = (self.local().fence.clone(), false);
-        let changing = async {
-            loop {
-                let (last, etag) = fence.read_project(name, Class::Waiting).await?.unzip();
-                let next = change(last.clone())?;
+        let mut has_written = false;
+        let apply = |last: Option<Project>| {
+            let write_if_new = |next: Project| {
                 if Some(&next) == last.as_ref() {
-                    return Ok(next);
+                    return Change::Keep(next);
                 }
                 has_written = true;
-                if fence.write_project(name, next.clone(), etag).await.is_ok() {
-                    return Ok::<_, Error>(next);
-                }
-                self.env().sleep(self.env().jitter(SHORT_PAUSE)).await;
-            }
+                Change::Write(next.clone(), next)
+            };
+            std::future::ready(change(last.clone()).map(write_if_new))
         };
-        match self.in_time(changing).await {
+        let outcome =
+            self.in_time(self.host.fence.project(name, Class::Waiting).update(apply)).await;
+        match outcome {
             Err(error) if has_written && error.code.is_retryable() => {
                 Err(error.after_possible_effect())
             }

@@ -231,7 +231,7 @@ impl Node {
             is_check_due = !doubted.is_empty() && outcomes.iter().any(Result::is_err);
             if !is_check_due {
                 if next != stored {
-                    let written = fence.write_project(name, next, Some(etag)).await;
+                    let written = fence.project(name, Class::Waiting).write(next, Some(etag)).await;
                     written.map_err(|it| Code::Unavailable.because(it))?;
                 }
                 return Ok(outcomes);

@@ -140,7 +140,12 @@ impl Node {
                     fence.usage_versions(class),
                     fence.holdings_versions(class)
                 )?;
-                let record = |host| async move { fence.read_usage(&host, class).await };
+                let record = |host| async move {
+                    Ok(fence
+                        .read_usage(&host, class)
+                        .await?
+                        .map(|(it, version)| (it, version.etag)))
+                };
                 futures::try_join!(
                     known.records.refresh(records, record),
                     known.lists.refresh(lists, |holder| fence.read_holdings(holder, class)),

@@ -7,6 +7,7 @@ use roost_store::{Backend, Condition, Part};
 use roost_types::FleetFormat;
 
 use super::keys::KeyedCalls;
+use crate::backups::on_bucket;
 use crate::fleet::{record, tool};
 use crate::harness::processes::succeeds;
 use crate::harness::*;
@@ -68,7 +69,11 @@ async fn check_bucket(format: FleetFormat) {
     let lab = load_bucket(format).await;
     succeeds(&mut tool(&lab, "fsck", "")).await;
     assert_eq!(record(&lab).await["format"], format.0, "only a writer raises the format");
-    let client = start_fixture_host(&lab, FleetFormat::NEWEST).await;
+    check_machines(&lab).await;
+}
+
+async fn check_machines(lab: &Lab) {
+    let client = start_fixture_host(lab, FleetFormat::NEWEST).await;
     lab.converged(3).await;
     for (name, seed) in [("vole", 2), ("pup", 1)] {
         client.check(name, Memory, 16..17, Some(seed)).await;
@@ -90,6 +95,16 @@ async fn the_buckets_that_earlier_builds_left_are_still_read() {
     }
     for format in read_formats(Kept::Stored) {
         check_bucket(format).await;
+    }
+}
+
+/// Each `export.tar` is an export of its format's bucket.
+#[tokio::test]
+async fn the_exports_that_earlier_builds_left_are_still_imported() {
+    for format in [5, 6].map(FleetFormat) {
+        let (lab, export) = (Lab::start(0).await, roost_fixtures::path(format, "export.tar"));
+        succeeds(&mut on_bucket(&lab, &format!("import {}", export.display()))).await;
+        check_machines(&lab).await;
     }
 }
 

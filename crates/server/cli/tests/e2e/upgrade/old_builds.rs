@@ -1,7 +1,7 @@
 //! What real earlier builds leave and send. `scripts/old-build` makes them from git's history, which
 //! takes minutes, so these tests have stages of their own in `scripts/test`.
 
-mod same_format;
+mod beside;
 
 use std::path::{Path, PathBuf};
 
@@ -9,7 +9,7 @@ use roost_types::FleetFormat;
 use tokio::process::Command;
 
 use super::keys::KeyedCalls;
-use super::rolling::Release;
+use super::rolling::{Release, upgrade_under_load};
 use crate::backups::on_bucket;
 use crate::fleet::{record, refused, tool};
 use crate::harness::processes::succeeds;
@@ -64,6 +64,8 @@ struct Left {
     checkpoint: String,
     token: String,
     sandbox: String,
+    /// From format 6 an agent has an SSH server of its own, and keeps one ready for the next login.
+    spare_ssh_servers: u32,
 }
 
 async fn leave_data(lab: &Lab, old: &Path) -> Left {
@@ -93,7 +95,8 @@ async fn leave_data(lab: &Lab, old: &Path) -> Left {
     retried(async || client.call(&snapshot).await).await;
     retried(async || client.suspend(&sandbox).await).await;
     run_with(old, &on_bucket(lab, "export old.tar vole nest image/base")).await;
-    Left { memory, checkpoint, token, sandbox }
+    let spare_ssh_servers = (record(lab).await["format"] == 6).into();
+    Left { memory, checkpoint, token, sandbox, spare_ssh_servers }
 }
 
 /// Checks all that a fleet has in common with one that imported its export.
@@ -120,14 +123,15 @@ async fn check_data(lab: &Lab, client: &Client, left: &Left) {
     std::fs::write(lab.dir().join("letter"), "hello").unwrap();
     succeeds(&mut lab.cli("cp letter fresh:/var/tmp/letter")).await;
     succeeds(&mut lab.cli("reboot fresh")).await;
-    // Its agent has no SSH server. The first login brings one, and the second finds it.
+    // If its agent has no SSH server, the first login brings one, and the second finds it.
     for _ in 0..2 {
         let seen =
             succeeds(lab.cli("ssh fresh").arg("echo $USER $HOME; cat /var/tmp/letter")).await;
         assert_eq!(seen, "user /home/user\nhello");
     }
     let servers = "cat /proc/[0-9]*/comm | grep -c guest-ssh || true";
-    until("the servers have ended", async || lab.sh("fresh", servers).await == "0").await;
+    let spare = left.spare_ssh_servers.to_string();
+    until("the servers have ended", async || lab.sh("fresh", servers).await == spare).await;
     assert_eq!(lab.sh("fresh", "cat /var/tmp/letter").await, "hello");
     client.delete("fresh").await.unwrap();
 }
@@ -138,7 +142,7 @@ async fn linux_data_opens_whole(format: u32) {
     // Format 2 generated names in a way that strangers could follow, and that has gone.
     let keyed = if format > 2 { Some(KeyedCalls::make(&lab.client(0)).await) } else { None };
     let forks =
-        if format == 5 { Some(fork_twice(&lab.client(0), &left.sandbox).await) } else { None };
+        if format >= 5 { Some(fork_twice(&lab.client(0), &left.sandbox).await) } else { None };
     assert_eq!(record(&lab).await["format"], format);
     if format < FleetFormat::OLDEST.0 {
         let complaint = refused(&lab, HostSpec::default()).await;
@@ -169,9 +173,23 @@ async fn linux_data_opens_whole(format: u32) {
 }
 
 #[tokio::test]
+async fn a_fleet_of_format_6_is_upgraded_under_load_and_keeps_its_tokens_and_keys() {
+    upgrade_under_load(Release { binary: Some(old_build(6).await), args: &[] }).await;
+}
+
+#[tokio::test]
+async fn the_linux_data_of_format_6_opens_whole() {
+    linux_data_opens_whole(6).await;
+}
+
+#[tokio::test]
 async fn the_linux_data_of_format_6_has_an_agent_whose_commands_mcp_can_kill_whole() {
-    let (old, lab) = (old_build(6).await, Lab::start(3).await);
+    let (old, lab) = (old_build(6).await, Lab::start(0).await);
     run_with(&old, &lab.image_command("build base")).await;
+    for _ in 0..3 {
+        lab.add_host(HostSpec::default()).await.unwrap();
+    }
+    lab.acquainted().await;
     lab.create_linux("vole", "").await;
     crate::linux::commands::run_mcp_script(&lab, "mcp_endings.py").await;
 }

@@ -173,13 +173,9 @@ impl NewSandbox {
 
 impl Api {
     /// What a client needs in order to work in `machine`. The tokens in it end with `source`.
-    pub(super) fn introduce(
-        &self,
-        machine: &MachineInfo,
-        headers: &HeaderMap,
-        source: Option<&Source>,
-    ) -> Value {
+    pub(super) fn introduce(&self, machine: &MachineInfo, headers: &HeaderMap) -> Value {
         let key = bearer(headers).unwrap_or_default();
+        let source = &self.tokens.source_of(Some(key)).unwrap_or(Source::OPERATOR);
         // The life is known of every machine that has been made, or found to be a sandbox.
         let token = self.tokens.for_sandbox(machine, key, source);
         json!({
@@ -189,7 +185,7 @@ impl Api {
             "clientID": "roost",
             "envdVersion": ENVD_VERSION,
             "envdAccessToken": token,
-            "trafficAccessToken": self.tokens.for_traffic(machine, key, source),
+            "trafficAccessToken": self.tokens.for_traffic(machine, source),
             "domain": domain_with_port(&self.domain, headers),
             "cpuCount": machine.settings.cpus,
             "memoryMB": machine.settings.memory_mib,
@@ -301,8 +297,7 @@ pub async fn create(
     new.check()?;
     let machine = new.make(&api, &call.node, key.as_deref()).await?;
     start(&call.node, &machine, key.is_some()).await;
-    let source = api.tokens.source_for_sandboxes(&call.node, bearer(&headers)).await;
-    Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers, source.as_ref()))))
+    Ok((StatusCode::CREATED, Json(api.introduce(&machine, &headers))))
 }
 
 pub async fn show(State(api): State<Arc<Api>>, call: MachineCall) -> Reply<Json<Value>> {
@@ -357,8 +352,7 @@ pub async fn connect(
     };
     let (extended, woken) = tokio::join!(extending, waking);
     of_both_steps(extended, woken)?;
-    let source = api.tokens.source_for_connecting(&call.node, bearer(&headers), &machine).await;
-    Ok(Json(api.introduce(&machine, &headers, source.as_ref())))
+    Ok(Json(api.introduce(&machine, &headers)))
 }
 
 /// How a connect went, which may have had no timeout to extend.

@@ -16,7 +16,7 @@ use super::sandboxes::{self, DEFAULT_TIMEOUT_S};
 use super::unsupported::is_fixed_under_templates;
 use super::{profile_of, refuse_any};
 use crate::api::Api;
-use crate::api::extract::{IdempotencyKey, Input, MachineCall, ProjectCall, Reply, bearer};
+use crate::api::extract::{IdempotencyKey, Input, MachineCall, ProjectCall, Reply};
 
 /// How many forks are started at once.
 const STARTS_AT_ONCE: usize = 256;
@@ -52,9 +52,8 @@ pub async fn fork(
     let starts =
         Vec::from_iter(made.iter().flatten().map(|it| sandboxes::start(node, it, key.is_some())));
     stream::iter(starts).buffer_unordered(STARTS_AT_ONCE).collect::<()>().await;
-    let source = api.tokens.source_for_sandboxes(&call.node, bearer(&headers)).await;
     let show = |made: Result<MachineInfo>| match made {
-        Ok(machine) => json!({"sandbox": api.introduce(&machine, &headers, source.as_ref())}),
+        Ok(machine) => json!({"sandbox": api.introduce(&machine, &headers)}),
         Err(error) => json!({"error": {"code": error.code.status(), "message": error.message}}),
     };
     let made = made.into_iter().map(show).collect();

@@ -12,7 +12,7 @@ use http::{HeaderMap, StatusCode, Uri};
 use roost_image::dockerfile::{Budget, Word};
 use roost_image::recipe::{Copy, Effect, Files, Owner, Recipe, Sizes, Source, Start, Step, base};
 use roost_image::{KEEP_RECORDS_FOR, Line, Phase, Title, Uuid};
-use roost_node::{Node, Unattributed};
+use roost_node::Node;
 use roost_types::{Code, Name, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -108,19 +108,14 @@ impl Ticket {
         body: S,
     ) -> impl Stream<Item = Result<Bytes>> + Unpin + use<S> {
         let check = || {
-            let node = match self.maker.clone() {
-                Some(maker) => node.clone().for_token(maker),
-                None => node.clone().for_project(self.project.clone()),
-            };
-            let unattributed = self.project.clone().filter(|_| self.maker.is_none());
-            let offered = Unattributed::Since(self.expires_unix_ms.saturating_sub(TICKET_LASTS_MS));
+            // An early build gave projects tickets that name no maker.
+            let is_unnamed = self.project.is_some() && self.maker.is_none();
+            let node = self.maker.iter().cloned().fold(node.clone(), Node::for_token);
             let checking = async move {
-                node.project_life().await?;
-                let Some(project) = unattributed else { return Ok(()) };
-                let stands = node.unattributed_stands(&project, offered, node.deadline()).await?;
-                stands
-                    .then_some(())
-                    .ok_or_else(|| Code::Unauthorized.because("this URL's token has ended"))
+                match is_unnamed {
+                    true => Err(Code::Unauthorized.because("this URL's token has ended")),
+                    false => node.project_life().await.map(drop),
+                }
             };
             let refusal = checking.map(|checked| stream::iter(checked.err().map(Err)));
             refusal.flatten_stream().boxed()
@@ -137,7 +132,7 @@ pub async fn offer_upload(
     headers: HeaderMap,
 ) -> Reply<(StatusCode, Json<Value>)> {
     let expires_unix_ms = call.node.unix_time_ms() + TICKET_LASTS_MS;
-    let source = api.tokens.source_to_name(&call.node, bearer(&headers)).await;
+    let source = api.tokens.source_of(bearer(&headers));
     let expires_unix_ms =
         source.iter().map(|it| it.expires_unix_ms).fold(expires_unix_ms, u64::min);
     let mut ticket = Ticket {
