@@ -171,6 +171,34 @@ for too few cores are milder than their rows.
 - A read of chunks first weighed 250 kB, on a guess of four reads to a cold wake, and a wiped fleet with 100 machines a host refused nothing. There are two reads.
 - We guessed 25 µs for waking a thread, before measuring 70.
 
+## The peak load
+
+Real fleets at 60% CPU stayed swamped long after a fault, and no scenario showed that. Guests already cost CPU for each request, restore and sleep. What was missing was the load:
+the Linux scenarios had four cores for each host, and were a third busy. `Scenario::busy_linux` has 72 machines on six hosts, in three zones of two cores, with Zipf traffic and an idle timeout of 1 s.
+
+```sh
+cargo run --release -p roost-sim --example faults_at_peak -- busy-roll busy-kill busy-zone busy-outage busy-surge
+```
+
+The real figures are from a separate test of `51536816`, with emulated guests. The simulated ones are of seeds 0 to 2.
+
+| Fault | Real | Simulated | Without the slowing of crowded guests |
+| --- | --- | --- | --- |
+| A rolling restart: p99 of all requests | 9.5 to 18 s | 17 to 20 s | 16 to 20 s |
+| `kill -9`: p99 of its machines | 5.7 s | 7.3 to 11 s | 7.0 to 8.5 s |
+| A silent zone: unserved | 49 | 0 to 10 | 3 to 7 |
+| An outage of 30 s: unserved; usual again | 1,425; over 90 s | 467 to 494; 33 s or more | 454 to 471; 34 s or more |
+| Five times the load for 15 s: unserved; usual again | 740; 53 s | 818 to 833; over 35 s | 793 to 830; over 35 s |
+
+**The slowing is a guess, and a measurement did not bear it out.** A real fleet's goodput doubled when clients sent each machine four requests at a time, so a simulated request costs double beside 128 others.
+But one emulated guest with a threaded Python server, on a busy computer, took 18 to 25 ms of CPU for a request with 1, 4, 16, 32, 64 or 128 clients in a closed loop, and no trend.
+So the real loss may be mostly work for clients that have gone. The last column shows that the collapses do not rest on the guess. With a cost that doubled at 64, one rolling restart left 135 unserved, where real ones left none.
+
+A simulated outage is milder than a real one: few requests that are due after it go unserved, against up to 28%.
+
+**A flood of creates does not collapse here.** A simulated host with one core made 3,249 machines a second when it was offered 7,000, where a real one makes 1,500 at best and a few hundred in that flood. A create's own CPU is not modelled.
+That run also took 105 s, so it was not kept.
+
 ## What it does not show
 
 - Memory, lost packets under load, and the CPU of the bucket or of the clients.

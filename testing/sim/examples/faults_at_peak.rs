@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use roost_sim::peak::{Fault, Report, Scenario, Second, fleet};
+use roost_sim::peak::{Fault, Report, Scenario, Second, Traffic, fleet};
 use roost_sim::{Hardware, Setup};
 
 /// With the system's allocator, 400 hosts spend a third of their time in `malloc`.
@@ -13,7 +13,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const HEADER: &str = "\
 | fault | leases taken: victims', others'; resigned | memories lost | never served | refusals (502s) | refusal p99, slowest \
-| p99: calm wakes | victims | other wakes | wakes 15 s after | CPU %: calm, most \
+| p99: calm wakes | victims | other wakes | wakes 15 s after \
+| p99 of all: usual, troubled | usual after | CPU %: calm, most \
 | bucket calls/s: calm, most | gossip kB/s: calm, most |";
 
 #[derive(Parser)]
@@ -48,6 +49,7 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         victims,
         length: Duration::from_secs(length_s),
         aftermath: Duration::from_secs(args.aftermath_s),
+        traffic: Traffic::Reference,
         load_percent: 100,
         popular_per_s: 0,
     };
@@ -60,6 +62,7 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
     let riding_out = Setup { ride_out: roost_types::tuning::MAX_RIDE_OUT, ..setup.clone() };
     let linux =
         || Scenario { aftermath: Duration::from_secs(args.aftermath_s), ..Scenario::linux(6) };
+    let busy = |fault, length_s| Scenario::busy_linux(fault, Duration::from_secs(length_s));
     vec![
         ("none", scenario(Fault::None, 0, 0)),
         ("freeze-5", scenario(Fault::Freeze, 0, 5)),
@@ -74,6 +77,12 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         ("wiped", scenario(Fault::Wipe, 0, 0)),
         ("starved", scenario(Fault::Starve, 0, 60)),
         ("two-cores", crowded),
+        ("busy-none", busy(Fault::None, 0)),
+        ("busy-roll", busy(Fault::Roll, 60)),
+        ("busy-kill", busy(Fault::Kill, 0)),
+        ("busy-zone", busy(Fault::LoseComputer, 0)),
+        ("busy-outage", busy(Fault::Freeze, 30)),
+        ("busy-surge", busy(Fault::Surge, 15)),
         ("linux-lost", linux()),
         ("linux-popular-lost", Scenario { popular_per_s: 50, ..linux() }),
         ("linux-busy-lost", Scenario { load_percent: 60, ..linux() }),
@@ -126,6 +135,8 @@ fn cells(report: &Report) -> Vec<String> {
         time(report.victims_p99),
         time(report.others_p99),
         time(report.recovered_p99),
+        format!("{}, {}", time(report.usual_p99), time(report.all_p99)),
+        time(report.usual_after),
         calm_and_most(|second| 100.0 * second.cpu),
         calm_and_most(|second| (second.lease_calls + second.other_calls) as f64),
         calm_and_most(|second| second.gossip_bytes as f64 / 1000.0),

@@ -339,6 +339,10 @@ impl Backend for Remote {
         };
         let body_bytes = body.iter().map(|piece| piece.len() as u64).sum();
         self.call(key, bytes, body_bytes, move |world| {
+            if world.throttled_log.lock().as_ref().is_some_and(|it| owned.starts_with(&it.prefix()))
+            {
+                return Err(StoreError::Busy);
+            }
             let etag = at_once(world.store.put(&owned, body, condition))?;
             world.links.lock().note_arrival(writer, body_bytes, world.now());
             world.oracle().was_put(&owned, body_bytes, writer);

@@ -67,7 +67,7 @@ pub mod linux {
     use std::time::Duration;
 
     /// In the guest: a request, and accepting a connection and starting a thread for it.
-    pub const GUEST_REQUEST: Duration = Duration::from_millis(14);
+    const GUEST_REQUEST: Duration = Duration::from_millis(14);
     pub const GUEST_ACCEPT: Duration = Duration::from_millis(10);
     /// The same in a burst, when no thread has ended and left its memory for the next.
     pub const GUEST_ACCEPT_IN_BURST: Duration = Duration::from_millis(40);
@@ -83,6 +83,11 @@ pub mod linux {
     /// What a cold wake reads, and in how many calls.
     pub const COLD_BYTES: u64 = 146 << 20;
     pub const COLD_READS: u64 = 39;
+
+    /// A request beside so many `others`. That 128 of them double its cost is an estimate.
+    pub fn guest_request(others: u32) -> Duration {
+        GUEST_REQUEST + GUEST_REQUEST * others / 128
+    }
 
     /// Checking what has been read, and putting it in the cache.
     pub fn unpacking(bytes: u64) -> Duration {

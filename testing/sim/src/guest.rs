@@ -519,7 +519,7 @@ impl SimGuest {
         let (sender, done) = oneshot::channel();
         self.scope.spawn(async move {
             accepted.await;
-            io.run_thread(costs::linux::GUEST_REQUEST).await;
+            io.run_request().await;
             let state = state.lock().await;
             io.take_time(0..4, costs::GUEST_REQUEST).await;
             match io.serve(id, state, work).await {

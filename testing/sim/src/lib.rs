@@ -121,6 +121,7 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
         is_crowded,
         has_large_guests,
         has_linux_guests: false,
+        guests_slow_in_crowds: false,
         cache_pages: chance.one_of([16, 256, 4096]),
         drift_ppm: chance.one_of([0, 100, 20_000]),
         bucket_ms: chance.one_of([2, 20, 50]),

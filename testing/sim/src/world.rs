@@ -60,6 +60,8 @@ pub struct Setup {
     pub has_large_guests: bool,
     /// Whether guests cost what emulated Linux machines do. That needs [`Hardware`].
     pub has_linux_guests: bool,
+    /// Whether a request costs such a guest more for each other that it has, as with a thread for each.
+    pub guests_slow_in_crowds: bool,
     /// The size of each host's cache.
     pub cache_pages: u64,
     /// Each clock is fast or slow by up to this many millionths.
@@ -114,6 +116,7 @@ impl Default for Setup {
             is_crowded: false,
             has_large_guests: false,
             has_linux_guests: false,
+            guests_slow_in_crowds: false,
             cache_pages: 4096,
             drift_ppm: 20_000,
             bucket_ms: 30,
@@ -202,6 +205,8 @@ pub struct Shared {
     pub failing_entries: Mutex<Option<LogName>>,
     /// Every write to this log vanishes. This excuses nothing.
     pub swallowed_log: Mutex<Option<LogName>>,
+    /// Every write to this log gets `SlowDown`. This excuses nothing.
+    pub throttled_log: Mutex<Option<LogName>>,
     /// The newest format that the hosts which start from now on read.
     pub max_format: Mutex<Option<FleetFormat>>,
     pub(crate) links: Mutex<Links>,
@@ -285,6 +290,7 @@ impl World {
             cuts_reject: Mutex::default(),
             failing_entries: Mutex::default(),
             swallowed_log: Mutex::default(),
+            throttled_log: Mutex::default(),
             links: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),

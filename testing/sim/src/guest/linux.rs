@@ -24,6 +24,8 @@ const LISTEN_QUEUE: usize = 6;
 pub(super) struct Processor {
     turn: tokio::sync::Mutex<()>,
     pub used: Mutex<Duration>,
+    /// How many requests have a thread that wants to run.
+    requests: Mutex<u32>,
 }
 
 /// The socket on which a guest's server listens.
@@ -54,6 +56,15 @@ impl GuestIo {
             *self.processor.used.lock() += step;
             cost -= step;
         }
+    }
+
+    /// Has a Linux guest work on a request, which ends only with the guest.
+    pub(super) async fn run_request(&self) {
+        let others = *self.processor.requests.lock();
+        *self.processor.requests.lock() += 1;
+        let others = if self.world.setup.guests_slow_in_crowds { others } else { 0 };
+        self.run_thread(linux::guest_request(others)).await;
+        *self.processor.requests.lock() -= 1;
     }
 
     /// Charges the bucket's servers, its limiter and this computer for a Linux machine's cold wake.

@@ -1,4 +1,4 @@
-//! The reference load, with clients that retry, as `roost-test bench` makes it.
+//! Requests for many machines, from clients that retry.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use roost_types::{LogName, Name, Settings};
 use tokio::sync::Semaphore;
 
+use super::Traffic;
 use crate::{Ask, Call, Failure, Host, Work, World, name};
 
 /// A host gets this many requests a second, and one in ten wakes a machine.
@@ -22,6 +23,9 @@ const RESTS_FOR: Duration = Duration::from_millis(3500);
 /// Each generator serves this many hosts, has its own popular machines, and has so many sockets.
 const HOSTS_PER_GENERATOR: usize = 50;
 const GENERATOR_SOCKETS: usize = 16_384;
+/// In [`Traffic::Zipf`], the idle timeout and the exponent.
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const SKEW: f64 = 0.8;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A request is retried for this long from when it was due.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
@@ -64,6 +68,9 @@ pub struct Record {
 /// The machines, and their clients.
 pub struct Load {
     world: World,
+    traffic: Traffic,
+    /// How many times its usual rate the load has for now.
+    pub surge: Mutex<u32>,
     machines: Vec<Machine>,
     sockets: Semaphore,
     /// The hosts that clients try, as they were a moment ago.
@@ -73,14 +80,15 @@ pub struct Load {
 
 impl Load {
     /// Creates `count` machines, and has each answer once. A tenth of the probes have a volume.
-    pub async fn prepare(world: &World, count: usize) -> Arc<Self> {
+    pub async fn prepare(world: &World, count: usize, traffic: Traffic) -> Arc<Self> {
         let is_linux = world.setup.has_linux_guests;
         let machine =
             |n| Machine { name: name(format!("m{n}")), has_volume: n % 10 == 0 && !is_linux };
+        let timeout = if traffic == Traffic::Zipf { SHORT_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
         let mut settings = Settings {
             memory_mib: 8,
             disk_mib: 8,
-            idle_timeout_ms: IDLE_TIMEOUT.as_millis() as u64,
+            idle_timeout_ms: timeout.as_millis() as u64,
             ..Settings::default()
         };
         if is_linux {
@@ -89,6 +97,8 @@ impl Load {
         }
         let load = Self {
             world: world.clone(),
+            traffic,
+            surge: Mutex::new(1),
             machines: (0..count).map(machine).collect(),
             sockets: Semaphore::new(GENERATOR_SOCKETS * world.setup.hosts / HOSTS_PER_GENERATOR),
             entrances: world.hosts().into(),
@@ -146,21 +156,23 @@ impl Load {
         let world = &self.world;
         let gap =
             Duration::from_secs(100) / percent / REQUESTS_PER_HOST_S / world.setup.hosts as u32;
-        let mut chooser = Chooser::new(world, self.machines.len(), gap);
+        let mut chooser: Box<dyn Chooser> = match self.traffic {
+            Traffic::Reference => Box::new(Reference::new(world, self.machines.len(), gap)),
+            Traffic::Zipf => Box::new(Zipf::new(world, self.machines.len())),
+        };
         let (mut due, mut sent) = (world.now(), 0);
         while due < end {
             world.executor.sleep_until(due).await;
             if sent % world.setup.hosts == 0 {
                 let hosts = world.hosts().into_iter().filter(|host| host.node().is_some());
-                *self.entrances.lock() = hosts.collect();
+                *self.entrances.lock() = hosts.filter(|it| !it.leaving.is_cancelled()).collect();
             }
-            let is_wake = (sent as u64).is_multiple_of(WAKE_EVERY);
-            let machine = if is_wake { chooser.sleeper(due) } else { chooser.popular() };
+            let (machine, is_wake) = chooser.next(sent as u64, due);
             let needs_bucket =
                 !is_wake && self.machines[machine].has_volume && world.chance.percent(10);
             let request = Request { due, machine, is_wake, needs_bucket, wait: Duration::MAX };
             world.spawn(self.clone().send(request));
-            (due, sent) = (due + gap, sent + 1);
+            (due, sent) = (due + gap / *self.surge.lock(), sent + 1);
         }
         sent
     }
@@ -201,7 +213,36 @@ impl Load {
 }
 
 /// Decides which machine each request is for.
-struct Chooser {
+trait Chooser {
+    /// The machine for the request with this `number`, and whether it is meant to be asleep.
+    fn next(&mut self, number: u64, now: Duration) -> (usize, bool);
+}
+
+/// Chooses as [`Traffic::Zipf`] says.
+struct Zipf {
+    world: World,
+    weights: Vec<(usize, u64)>,
+    asked_at: Vec<Duration>,
+}
+
+impl Zipf {
+    fn new(world: &World, machines: usize) -> Self {
+        // The first three are equal, or one guest's processor would limit the whole load.
+        let weight = |index: usize| (1e6 * ((index + 1).max(3) as f64).powf(-SKEW)) as u64;
+        let weights = (0..machines).map(|index| (index, weight(index))).collect();
+        Self { world: world.clone(), weights, asked_at: vec![Duration::ZERO; machines] }
+    }
+}
+
+impl Chooser for Zipf {
+    fn next(&mut self, _: u64, now: Duration) -> (usize, bool) {
+        let machine = self.world.chance.weighted(&self.weights).expect("there are machines");
+        (machine, now - std::mem::replace(&mut self.asked_at[machine], now) > SHORT_IDLE_TIMEOUT)
+    }
+}
+
+/// Chooses as [`Traffic::Reference`] says.
+struct Reference {
     world: World,
     asleep: Vec<usize>,
     /// By rank of popularity, for one generator after another.
@@ -212,7 +253,14 @@ struct Chooser {
     resting: VecDeque<(Duration, usize)>,
 }
 
-impl Chooser {
+impl Chooser for Reference {
+    fn next(&mut self, number: u64, now: Duration) -> (usize, bool) {
+        let is_wake = number.is_multiple_of(WAKE_EVERY);
+        (if is_wake { self.sleeper(now) } else { self.popular() }, is_wake)
+    }
+}
+
+impl Reference {
     fn new(world: &World, machines: usize, gap: Duration) -> Self {
         let in_use = IN_USE_FOR.div_duration_f64(gap * WAKE_EVERY as u32) as usize;
         Self {

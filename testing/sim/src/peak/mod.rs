@@ -1,4 +1,4 @@
-//! What one fault costs a fleet that carries the reference load on hardware that can run short.
+//! What one fault costs a fleet that carries its peak load on hardware that can run short.
 //! `examples/faults_at_peak.rs` prints a table of them.
 
 mod load;
@@ -6,6 +6,8 @@ mod report;
 
 use std::sync::Arc;
 use std::time::Duration;
+
+use futures::future::join_all;
 
 use self::load::Load;
 pub use self::report::{Report, Second};
@@ -18,6 +20,17 @@ const CALM: Duration = Duration::from_secs(5);
 const RECOVERY: Duration = Duration::from_secs(15);
 /// How many threads spin on each core of a computer that is starved.
 const SPINNERS_PER_CORE: usize = 64;
+/// By how much a surge multiplies the load.
+const SURGE: u32 = 5;
+
+/// Which machines are asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// A tenth of requests wake a machine, and the rest go to those awake by Zipf's law.
+    Reference,
+    /// Requests go to all machines by Zipf's law, and a machine sleeps after a second.
+    Zipf,
+}
 
 /// What goes wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +43,14 @@ pub enum Fault {
     Cut,
     /// The hosts vanish, and refuse nothing.
     Lose,
+    /// The hosts on the first host's computer vanish. In [`Scenario::busy_linux`] they are a zone.
+    LoseComputer,
+    /// The hosts' processes are killed, and their crash monitors end their leases.
+    Kill,
+    /// Each host in turn gets SIGTERM and starts again. This ends as soon as the last is ready.
+    Roll,
+    /// The load is five times as high.
+    Surge,
     /// Every host is killed, and starts again with an empty cache.
     Wipe,
     /// Other threads spin on the first host's computer.
@@ -43,6 +64,8 @@ pub struct Scenario {
     pub setup: Setup,
     /// How many machines there are for each host. The load does not depend on it.
     pub machines_per_host: usize,
+    /// Which machines are asked for.
+    pub traffic: Traffic,
     /// The rate of requests, where the reference load is 100.
     pub load_percent: u32,
     /// How many more requests a second one machine of the first host gets.
@@ -62,6 +85,8 @@ struct Victims {
     processes: Vec<ProcessId>,
     /// For each machine, whether it was on one of them.
     machines: Vec<bool>,
+    /// When the fault ended.
+    until: Duration,
 }
 
 /// A fleet as large as `hosts`, with the share of the hardware that 400 real hosts were run on:
@@ -94,6 +119,7 @@ impl Scenario {
                 ..fleet(hosts)
             },
             machines_per_host: 100,
+            traffic: Traffic::Reference,
             load_percent: 22,
             popular_per_s: 0,
             fault: Fault::Lose,
@@ -103,13 +129,31 @@ impl Scenario {
         }
     }
 
+    /// The peak load of `scripts/bench`: 72 Linux machines on six hosts, in three zones that each have
+    /// two cores. The requests keep those 60% busy, and guests slow down when they have many at once.
+    pub fn busy_linux(fault: Fault, length: Duration) -> Self {
+        let linux = Self::linux(6);
+        let hardware = Some(Hardware { computers: 3, cores: 2, bucket_servers: 64 });
+        Self {
+            setup: Setup { hardware, zones: 3, guests_slow_in_crowds: true, ..linux.setup },
+            machines_per_host: 12,
+            traffic: Traffic::Zipf,
+            load_percent: 23,
+            fault,
+            length,
+            aftermath: 40 * SECOND,
+            ..linux
+        }
+    }
+
     /// Runs it, from `seed`.
     pub fn run(&self, seed: u64) -> Report {
         let mut report = Report::default();
         let outcome = World::run(Chance::new(seed), self.setup.clone(), async |world| {
             let _refusals_are_measured = world.trouble(Trouble::Shortage);
             world.gather().await;
-            let load = Load::prepare(&world, self.machines_per_host * self.setup.hosts).await;
+            let machines = self.machines_per_host * self.setup.hosts;
+            let load = Load::prepare(&world, machines, self.traffic).await;
             world.executor.sleep(CALM).await;
             let began = world.now() + 2 * CALM;
             let end = began + self.length + self.aftermath;
@@ -119,7 +163,7 @@ impl Scenario {
                 load.run(self.load_percent, self.popular_per_s, end)
             );
             let record = load.record.lock();
-            report = Report::new(&world, &record, seconds, &victims, began..began + self.length);
+            report = Report::new(&world, &record, seconds, &victims, began..victims.until);
         });
         Report { violation: outcome.violation, ..report }
     }
@@ -131,9 +175,16 @@ impl Scenario {
         let (victims, others) = hosts.split_at(self.victims);
         let first_computers: Vec<_> =
             hosts.iter().step_by(world.computers().len()).cloned().collect();
-        let victims = if self.fault == Fault::Starve { &first_computers } else { victims };
+        let survivors =
+            hosts.iter().filter(|it| !first_computers.iter().any(|x| x.name == it.name));
+        let survivors: Vec<_> = survivors.cloned().collect();
+        let (victims, others) = match self.fault {
+            Fault::Starve | Fault::LoseComputer => (&first_computers[..], &survivors[..]),
+            _ => (victims, others),
+        };
         let processes = victims.iter().map(|host| host.process.id()).collect();
-        let struck = Victims { processes, machines: load.owned_by(victims) };
+        let (machines, until) = (load.owned_by(victims), time + self.length);
+        let mut struck = Victims { processes, machines, until };
         let cut = || {
             let both_ways = [ways(victims, others), ways(others, victims)].concat();
             world.break_network(NetworkFault::Cut(both_ways))
@@ -146,7 +197,20 @@ impl Scenario {
                 let _cut = cut();
                 world.executor.sleep(self.length).await;
             }
-            Fault::Lose => {
+            Fault::Kill => {
+                victims.iter().for_each(kill);
+                join_all(victims.iter().map(|host| world.send_crash_monitor(host))).await;
+            }
+            Fault::Roll => {
+                roll(world, &hosts).await;
+                struck.until = world.now();
+            }
+            Fault::Surge => {
+                *load.surge.lock() = SURGE;
+                world.executor.sleep(self.length).await;
+                *load.surge.lock() = 1;
+            }
+            Fault::Lose | Fault::LoseComputer => {
                 let _silence = cut();
                 victims.iter().for_each(kill);
                 world.executor.sleep(self.length + self.aftermath).await;
@@ -164,5 +228,15 @@ impl Scenario {
             }
         }
         struck
+    }
+}
+
+/// Restarts each host as soon as the one before is ready, as a script that waits for `/healthz` does.
+async fn roll(world: &World, hosts: &[Arc<Host>]) {
+    for host in hosts {
+        world.terminate(host).await;
+        let host = world.restart(host);
+        let is_ready = || host.node().is_some_and(|node| node.is_ready());
+        assert!(world.until(60 * SECOND, is_ready).await, "{} did not come back", host.name);
     }
 }

@@ -1,14 +1,17 @@
 //! The figures of one run.
 
+use std::iter::zip;
 use std::ops::Range;
 use std::time::Duration;
 
 use super::load::{Record, Refusal, Request};
 use super::{CALM, RECOVERY, SECOND, Victims};
-use crate::{Computer, Violation, World};
+use crate::{Violation, World};
 
 /// A fault must be this old before its refusals have to be quick.
 const NOTICED_AFTER: Duration = Duration::from_secs(5);
+/// A fleet is as usual once this share of requests, in each [`CALM`], is within twice the usual p99.
+const USUAL_PERCENT: usize = 98;
 
 /// What a fault cost. A request that was never served counts as having waited [`Duration::MAX`],
 /// and a percentile of nothing is zero.
@@ -45,6 +48,14 @@ pub struct Report {
     pub recovered_p99: Duration,
     /// The longest wait of a request that was due during the fault, and wrote to no volume.
     pub slowest_without_volume: Duration,
+    /// The p99 of all requests before the fault.
+    pub usual_p99: Duration,
+    /// The p99 of all requests from the fault's beginning to 15 s after its end.
+    pub all_p99: Duration,
+    /// The unserved requests that were due after the fault's end.
+    pub unserved_afterwards: usize,
+    /// How long after the fault's end the fleet was as usual for good. [`Duration::MAX`] for never.
+    pub usual_after: Duration,
     /// Each second, from five before the fault.
     pub seconds: Vec<Second>,
 }
@@ -54,6 +65,8 @@ pub struct Report {
 pub struct Second {
     /// The share of all cores that was in use.
     pub cpu: f64,
+    /// The same for the busiest computer, less that for the idlest.
+    pub cpu_spread: f64,
     /// Calls on leases.
     pub lease_calls: u64,
     /// Other calls on the bucket.
@@ -78,12 +91,24 @@ fn p99(waits: impl Iterator<Item = Duration>) -> Duration {
     waits.get(waits.len() * 99 / 100).copied().unwrap_or_default()
 }
 
+/// How long after `end` requests were as usual for good.
+fn usual_after(requests: &[Request], end: Duration, usual_p99: Duration) -> Duration {
+    let last = requests.iter().map(|it| it.due).max().unwrap_or_default();
+    let is_usual = |after: Duration| {
+        let due = requests.iter().filter(|it| (end + after..end + after + CALM).contains(&it.due));
+        let quick = due.clone().filter(|it| it.wait <= 2 * usual_p99);
+        100 * quick.count() >= USUAL_PERCENT * due.count()
+    };
+    let starts = (0..=last.saturating_sub(end + CALM).as_secs()).map(Duration::from_secs);
+    starts.rev().take_while(|after| is_usual(*after)).last().unwrap_or(Duration::MAX)
+}
+
 impl Report {
     pub(super) fn new(
         world: &World,
         Record { requests, refusals }: &Record,
         seconds: Vec<Second>,
-        Victims { processes: victims, machines: theirs }: &Victims,
+        Victims { processes: victims, machines: theirs, .. }: &Victims,
         fault: Range<Duration>,
     ) -> Self {
         let waits = |due: Range<Duration>, counts: &dyn Fn(&Request) -> bool| {
@@ -100,13 +125,19 @@ impl Report {
             let taken = oracle.leases_lost().filter(|(_, was_taken)| *was_taken);
             taken.filter(|(holder, _)| victims.contains(holder) == are_victims).count()
         };
+        let usual_p99 = waits(fault.start - CALM..fault.start, &|_| true);
+        let unserved = requests.iter().filter(|it| it.wait == Duration::MAX);
         Self {
+            usual_p99,
+            all_p99: waits(troubled.clone(), &|_| true),
+            unserved_afterwards: unserved.clone().filter(|it| it.due >= fault.end).count(),
+            usual_after: usual_after(requests, fault.end, usual_p99),
             violation: None,
             victims_robbed: robbed(true),
             others_robbed: robbed(false),
             resignations: oracle.leases_lost().filter(|(_, was_taken)| !was_taken).count(),
             memories_lost: oracle.counted("memories lost on living hosts"),
-            unserved: requests.iter().filter(|it| it.wait == Duration::MAX).count(),
+            unserved: unserved.count(),
             refusals: refusals.len(),
             in_doubt: refusals.iter().filter(|it| it.is_in_doubt).count(),
             refusal_p99: p99(refusals.iter().filter(is_noticed).map(|it| it.took)),
@@ -123,8 +154,8 @@ impl Report {
 
 /// Notes each second from `start` to `end`.
 pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<Second> {
-    let cores = world.setup.hardware.map_or(1, |it| it.computers * it.cores) as u32;
-    let used = || world.computers().iter().map(Computer::used).sum::<Duration>();
+    let cores = world.setup.hardware.map_or(1, |it| it.cores) as u32;
+    let used = || Vec::from_iter(world.computers().iter().map(|it| it.used() / cores));
     let mut seconds = Vec::new();
     world.executor.sleep_until(start).await;
     while world.now() < end {
@@ -132,8 +163,11 @@ pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<
         world.executor.sleep(SECOND).await;
         let oracle = world.oracle();
         let gain = |what| oracle.counted(what) - counts_before.get(what).unwrap_or(&0);
+        let mut busy = Vec::from_iter(zip(used(), used_before).map(|(now, before)| now - before));
+        busy.sort_unstable();
         seconds.push(Second {
-            cpu: ((used() - used_before) / cores).as_secs_f64(),
+            cpu: busy.iter().sum::<Duration>().as_secs_f64() / busy.len() as f64,
+            cpu_spread: (busy[busy.len() - 1] - busy[0]).as_secs_f64(),
             lease_calls: gain("calls on leases"),
             other_calls: gain("other calls"),
             gossip_bytes: gain("bytes of gossip") / world.setup.hosts as u64,

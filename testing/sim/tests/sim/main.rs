@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod breakages;
+mod busy_fleet;
 mod cached_files;
 mod clocks;
 mod collection;

@@ -1,7 +1,7 @@
 //! What faults may cost a small fleet at its peak load, on computers that can run short.
 //! `examples/faults_at_peak.rs` has the large fleets.
 
-use roost_sim::peak::{Fault, Report, Scenario, fleet};
+use roost_sim::peak::{Fault, Report, Scenario, Traffic, fleet};
 use roost_sim::{Hardware, Setup, World};
 use roost_types::Code;
 use roost_types::tuning::MAX_RIDE_OUT;
@@ -14,6 +14,7 @@ fn at_peak(fault: Fault, victims: usize, length_s: u64) -> Scenario {
     Scenario {
         setup: Setup { hardware, ..fleet(10) },
         machines_per_host: 100,
+        traffic: Traffic::Reference,
         load_percent: 100,
         popular_per_s: 0,
         fault,
