@@ -3,6 +3,7 @@
 
 mod connection;
 mod files;
+mod growth;
 mod linux;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,7 +18,9 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
-use roost_driver::{Disk, DiskError, Driver, Guest, GuestError, HostMemory, Launch, Stream};
+use roost_driver::{
+    Disk, DiskError, Driver, Guest, GuestError, Haltable, HostMemory, Launch, Stream,
+};
 use roost_store::Bucket;
 use roost_types::{Drivers, Env, PAGE_BYTES, PAGES_PER_MIB, Platform};
 use tokio::sync::{MutexGuard, OwnedMutexGuard, oneshot};
@@ -148,6 +151,12 @@ impl Driver for SimDriver {
         self.world.memory.lock().get(&self.address).copied()
     }
 
+    fn haltable_guests(&self) -> Vec<Arc<dyn Haltable>> {
+        let all = Vec::from_iter(self.world.guests.lock().values().filter_map(Weak::upgrade));
+        let own = all.into_iter().filter(|it| it.process == self.process && it.is_alive());
+        own.map(|it| it.size.clone() as _).collect()
+    }
+
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {
         let world = &self.world;
         let fails_after = *world.starts_fail_after.lock();
@@ -188,6 +197,7 @@ impl Driver for SimDriver {
             never_parks: Mutex::new(*world.no_guest_parks.lock()),
             connection: Default::default(),
             resume_delay: Mutex::default(),
+            size: Arc::new(growth::Size::new(id.number())),
         });
         if std::mem::take(&mut *world.next_start_fails.lock()) {
             let io = &guest.io;
@@ -253,6 +263,7 @@ pub struct SimGuest {
     /// A connection of its own, which only scripted tests open.
     pub connection: connection::Connection,
     resume_delay: Mutex<Duration>,
+    size: Arc<growth::Size>,
 }
 
 /// The writes that a guest holds back until it is asked to sync.
@@ -517,8 +528,10 @@ impl SimGuest {
         let (id, io, state, scope) =
             (self.id, self.io.clone(), self.state.clone(), self.scope.clone());
         let (sender, done) = oneshot::channel();
+        let size = self.size.clone();
         self.scope.spawn(async move {
             accepted.await;
+            size.until_unhalted(&io.env).await;
             io.run_request().await;
             let state = state.lock().await;
             io.take_time(0..4, costs::GUEST_REQUEST).await;
@@ -712,6 +725,15 @@ impl Guest for SimGuest {
         self.io.world.setup.has_linux_guests.then(|| *self.io.processor.used.lock())
     }
 
+    fn usage(&self) -> Option<roost_driver::ProcessUsage> {
+        let resident_bytes = self.size.resident_bytes().filter(|bytes| *bytes > 0)?;
+        Some(roost_driver::ProcessUsage { resident_bytes, ..Default::default() })
+    }
+
+    fn is_halted(&self) -> bool {
+        self.size.is_halted()
+    }
+
     fn idle_connection_limit(&self) -> Option<Duration> {
         Some(IDLE_CONNECTION_LIMIT)
     }
@@ -723,6 +745,7 @@ impl Guest for SimGuest {
     async fn flush_caches(&self) -> Result<(), GuestError> {
         let began = self.io.world.now();
         self.io.world.oracle().count("syncs");
+        self.size.until_unhalted(&self.io.env).await;
         self.sync_files().await;
         let before = self.syncs_done();
         if !self.cache.lock().writes.is_empty() {
@@ -760,7 +783,7 @@ impl Guest for SimGuest {
     }
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
-        if *self.never_parks.lock() {
+        if *self.never_parks.lock() || self.is_halted() {
             return Err(GuestError::Unavailable("it has not parked".into()));
         }
         Ok(self.capture_anyway().await?.0)
@@ -805,7 +828,7 @@ impl Guest for SimGuest {
         let devices = device_state(state.moment.memory);
         world.oracle().guest_captured(self.id, state.moment);
         *self.pause.lock() = Some(state);
-        Ok((devices, !*self.never_parks.lock()))
+        Ok((devices, !*self.never_parks.lock() && !self.is_halted()))
     }
 
     fn flushes_memory(&self) -> bool {

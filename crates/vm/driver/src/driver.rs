@@ -116,6 +116,20 @@ pub struct HostMemory {
     pub available_bytes: u64,
 }
 
+/// A guest whose processors can be stopped at any moment, and without its help, so that it takes no
+/// more memory.
+pub trait Haltable: Send + Sync {
+    /// Tells it from the driver's other guests.
+    fn id(&self) -> u64;
+
+    /// How much of the computer's memory it has, unless it is gone. This takes some microseconds.
+    fn resident_bytes(&self) -> Option<u64>;
+
+    /// Halts it, or lets it go on with its clock set. This must not block. To every other call, a halted
+    /// guest is one that has hung: it neither syncs nor parks, but its memory can be copied.
+    fn set_halted(&self, is_halted: bool);
+}
+
 /// Starts guests of one kind.
 #[async_trait]
 pub trait Driver: Send + Sync + 'static {
@@ -132,6 +146,11 @@ pub trait Driver: Send + Sync + 'static {
     /// The memory that guests run in, if that is known. This takes some microseconds.
     fn memory(&self) -> Option<HostMemory> {
         None
+    }
+
+    /// All the guests that it can halt, with those that are still starting and those of builds.
+    fn haltable_guests(&self) -> Vec<Arc<dyn Haltable>> {
+        Vec::new()
     }
 
     /// Fetches and installs the working set, and starts the guest. If this fails or is dropped, no
@@ -220,6 +239,11 @@ pub trait Guest: Any + Send + Sync {
     /// What its process uses, unless that is gone.
     fn usage(&self) -> Option<crate::ProcessUsage> {
         None
+    }
+
+    /// Whether it has been [halted](Haltable::set_halted).
+    fn is_halted(&self) -> bool {
+        false
     }
 
     /// Whether the connections that it has left are to be kept for clients with a token.

@@ -17,7 +17,7 @@ pub mod write_tracking;
 pub use console::Console;
 pub use cpu_meter::CpuMeter;
 pub use driver::{
-    Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, HostMemory, Io, KeptGuest,
+    Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, Haltable, HostMemory, Io, KeptGuest,
     LastingConnections, Launch, Stream, Variables,
 };
 pub use priority::{Priority, threads_of};

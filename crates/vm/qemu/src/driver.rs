@@ -13,7 +13,7 @@ use anyhow::Context;
 use async_trait::async_trait;
 use futures::FutureExt;
 use roost_chunks::Space;
-use roost_driver::{Driver, Guest, GuestError, KeptGuest, Launch};
+use roost_driver::{Driver, Guest, GuestError, Haltable, KeptGuest, Launch};
 use roost_types::{Drivers, Name, Platform};
 use tokio::runtime::Runtime;
 use tokio::time::Instant;
@@ -173,6 +173,10 @@ impl Driver for QemuDriver {
 
     fn platform(&self) -> Option<Platform> {
         Some(self.0.platform())
+    }
+
+    fn haltable_guests(&self) -> Vec<Arc<dyn Haltable>> {
+        crate::vm::haltable_guests()
     }
 
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {

@@ -25,6 +25,12 @@ pub(super) const EXPIRES_AFTER: Duration = Duration::from_secs(48);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GuestId(pub(super) usize);
 
+impl GuestId {
+    pub(crate) fn number(self) -> u64 {
+        self.0 as u64
+    }
+}
+
 /// All of a guest's state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Moment {

@@ -10,6 +10,7 @@ mod dormant;
 mod events;
 mod flushing;
 mod fork_sets;
+mod growth;
 mod guests;
 mod hosts;
 mod itself;

@@ -301,8 +301,7 @@ fn a_host_whose_guests_have_grown_into_its_reserve_moves_just_enough_of_them_awa
 
 /// L1057.
 #[test]
-#[should_panic(expected = "every guest runs on")]
-fn known_bug_guests_are_left_to_the_kernel_if_no_host_has_memory_for_one() {
+fn a_host_that_is_running_out_of_memory_puts_guests_to_sleep_if_no_host_has_room_for_one() {
     scenario_times(1, hosts(1), async |world| {
         assert_eq!(moved_by_a_shortage(world, 0, &[1500]).await, 0);
         let running = world.guests().iter().filter(|it| it.is_alive()).count();

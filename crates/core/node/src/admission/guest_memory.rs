@@ -8,15 +8,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_driver::{Guest, HostMemory};
-use roost_types::{Code, Drivers, Env, Error, Result, Settings};
+use roost_types::tuning::SHORT_PAUSE;
+use roost_types::{Code, Drivers, Env, Epoch, Error, Name, Result, Settings};
 use tokio::sync::SetOnce;
 
 use super::WakeHistory;
 use crate::tuning::admission::{
-    LINUX_START_BYTES, MAX_RESERVE_BYTES, PROBE_START_BYTES, RESERVE_ONE_IN,
+    LINUX_START_BYTES, MAX_RESERVE_BYTES, MEMORY_SAMPLE_INTERVAL, PROBE_START_BYTES, RESERVE_ONE_IN,
 };
 
 /// Clones share it.
@@ -34,6 +36,8 @@ struct State {
     /// The last reading, corrected for the guests that have been started and evicted since.
     host: Option<HostMemory>,
     spare_mib: u32,
+    /// The machines that were put to sleep for lack of memory, each with its epoch and its size then.
+    shed: BTreeMap<Name, (Epoch, u64)>,
 }
 
 struct Kept {
@@ -92,6 +96,39 @@ impl GuestMemory {
         PausedGuest { guest, memory: self.clone(), key, crowded_out }
     }
 
+    /// Notes that a machine whose guest has so many `bytes` is being put to sleep for lack of memory.
+    pub fn note_shed(&self, name: Name, epoch: Epoch, bytes: u64) {
+        self.state.lock().shed.insert(name, (epoch, bytes));
+    }
+
+    /// The machines that have been shed and have not started since, each with its epoch then.
+    pub fn shed(&self) -> Vec<(Name, Epoch)> {
+        self.state.lock().shed.iter().map(|(name, (epoch, _))| (name.clone(), *epoch)).collect()
+    }
+
+    pub fn forget_shed(&self, name: &Name) {
+        self.state.lock().shed.remove(name);
+    }
+
+    /// Refuses to wake a machine that was shed in this `epoch` until its last size is free, since it would
+    /// only grow into the reserve again.
+    pub fn check_shed(&self, name: &Name, epoch: Epoch) -> Result<()> {
+        let state = self.state.lock();
+        let (Some(&(shed_in, bytes)), Some(host)) = (state.shed.get(name), state.host) else {
+            return Ok(());
+        };
+        let paused_bytes: u64 = state.paused.values().map(|it| it.guest.frozen_bytes()).sum();
+        if shed_in != epoch || host.available_bytes + paused_bytes >= reserve(&host) + bytes {
+            return Ok(());
+        }
+        let why = format!(
+            "machine {name} was put to sleep since its host ran short of memory, and wakes once \
+             {} MiB are free",
+            bytes >> 20
+        );
+        Err(refuse_start().code.because(why))
+    }
+
     /// Makes room for a new guest, or refuses it.
     pub fn admit_start(&self, settings: &Settings) -> Result<()> {
         let (mut state, bytes) = (self.state.lock(), start_bytes(settings));
@@ -132,9 +169,23 @@ impl GuestMemory {
         std::mem::replace(&mut state.spare_mib, spare_mib) != spare_mib
     }
 
-    /// Whether running guests have grown into the reserve, with no paused one left to evict.
-    pub fn is_short(&self) -> bool {
-        self.state.lock().host.is_some_and(|it| it.available_bytes < reserve(&it))
+    /// What is left, if running guests have grown into the reserve and no paused one is left to evict.
+    pub fn left_of_reserve(&self) -> Option<u64> {
+        let host = self.state.lock().host?;
+        Some(host.available_bytes).filter(|bytes| *bytes < reserve(&host))
+    }
+
+    /// Whether half of the reserve is gone. Guests that can be halted never take that much by themselves.
+    pub fn is_running_out(&self) -> bool {
+        self.state.lock().host.is_some_and(|it| it.available_bytes < reserve(&it) / 2)
+    }
+
+    /// How soon the next reading is due. That is before guests could use up what is left, even if they took
+    /// four of the largest reserves in the usual interval.
+    pub fn sample_interval(&self) -> Duration {
+        let available_bytes = self.state.lock().host.map_or(u64::MAX, |it| it.available_bytes);
+        let part = available_bytes as f64 / (4 * MAX_RESERVE_BYTES) as f64;
+        MEMORY_SAMPLE_INTERVAL.mul_f64(part.min(1.0)).max(SHORT_PAUSE)
     }
 
     /// The largest guest that would have room if none were paused, as a power of two.

@@ -10,6 +10,7 @@
 //! | `guest_queue` | which of the requests that wait for a busy guest are refused early | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
+//! | `growth` | which running guests are halted while memory is short | memory |
 //! | `spare_slots` | whether a new machine may have a slot that an orphan could need | slots |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
 //!
@@ -17,6 +18,7 @@
 //! root disks use up the link to it, and [`crate::uploads`] admits those.
 
 mod commit_queue;
+mod growth;
 mod guest_connections;
 mod guest_memory;
 mod guest_queue;
@@ -29,6 +31,7 @@ mod wake_history;
 mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
+pub(crate) use growth::Growth;
 pub use guest_connections::GuestConnections;
 pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections, refuse_start};
 pub use guest_queue::{GuestQueue, QueueTicket};

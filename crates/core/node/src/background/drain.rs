@@ -13,7 +13,6 @@ use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
 use crate::standing::Standing;
-use crate::tuning::admission::MEMORY_SAMPLE_INTERVAL;
 use crate::tuning::background::{DRAIN_AT_ONCE, DRAIN_PER_S};
 
 /// Whether this host has been told to drain, or needs a peer for every call to the bucket.
@@ -23,7 +22,7 @@ fn should_drain(local: &LocalIncarnation) -> bool {
             && local.host.parts.bucket.relayed_for().is_some()
 }
 
-/// Drains this host whenever it should, sleeping machines first. Otherwise it sheds what it has no memory for.
+/// Drains this host whenever it should, sleeping machines first.
 pub async fn drain_when_due(local: Arc<LocalIncarnation>) {
     while !local.machines.is_leaving() {
         if should_drain(&local) {
@@ -35,26 +34,8 @@ pub async fn drain_when_due(local: Arc<LocalIncarnation>) {
                 offer(&local, &name).await;
             };
             RateLimit::new(DRAIN_PER_S, 1).for_each(&local.env, owned, DRAIN_AT_ONCE, offer).await;
-        } else {
-            shed_if_short(&local).await;
         }
         local.env.sleep_coarsely(TICK).await;
-    }
-}
-
-/// Moves running machines off a host that is short of memory, before its kernel kills one. Each goes only
-/// to a host with room for its whole size, so that it does not by itself make that one short.
-async fn shed_if_short(local: &Arc<LocalIncarnation>) {
-    let machines = &local.machines;
-    for name in machines.to_shed() {
-        if !machines.is_short_of_memory() || !local.lease.is_live() || machines.is_draining() {
-            return;
-        }
-        let Some(taker) = local.ranking().other_with_room_for(&name) else { continue };
-        let _mover = machines.copy_ahead(&name).await;
-        hand_over(local, &name, &taker, true).await;
-        // The next reading shows whether that was enough.
-        local.env.sleep(2 * MEMORY_SAMPLE_INTERVAL).await;
     }
 }
 

@@ -9,6 +9,7 @@ mod resign;
 mod restart;
 mod save_ahead;
 mod shares;
+mod shortage;
 mod suspicion;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(save_ahead::while_lease_is_at_risk(local.clone()));
     local.env.spawn(suspicion::watch_the_missing(local.clone()));
     local.env.spawn(drain::drain_when_due(local.clone()));
+    local.env.spawn(shortage::shed_when_short(local.clone()));
     local.env.spawn(balance::run(local.clone()));
     local.env.spawn(shares::release_unused(local.clone()));
     local.env.spawn(format::raise(local.clone()));

@@ -196,22 +196,7 @@ impl Machines {
         self.names_where(|it| it.record.is_some() && it.is_awake())
     }
 
-    /// The running machines, those that use most memory first, if this host is short of that.
-    pub fn to_shed(&self) -> Vec<Name> {
-        if !self.is_short_of_memory() {
-            return Vec::new();
-        }
-        let mut running = self.names_where(|it| it.gate.is_some());
-        let bytes = |name: &Name| Some(self.status(name)?.gate?.guest.usage()?.resident_bytes);
-        running.sort_by_cached_key(|name| std::cmp::Reverse(bytes(name)));
-        running
-    }
-
-    pub fn is_short_of_memory(&self) -> bool {
-        self.guest_memory.is_short()
-    }
-
-    fn names_where(&self, holds: impl Fn(&Status) -> bool) -> Vec<Name> {
+    pub(super) fn names_where(&self, holds: impl Fn(&Status) -> bool) -> Vec<Name> {
         self.inner.lock().active().filter(|it| holds(&it.1)).map(|it| it.0.clone()).collect()
     }
 

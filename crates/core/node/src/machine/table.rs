@@ -30,7 +30,7 @@ use crate::liveness::FailureDetector;
 use crate::ranking::ThisHost;
 use crate::replica::Replica;
 use crate::standing::Standing;
-use crate::tuning::admission::{MAX_SPARE_ACTORS, MEMORY_SAMPLE_INTERVAL};
+use crate::tuning::admission::MAX_SPARE_ACTORS;
 use crate::uploads::{SaveProgress, Uploads};
 
 /// The machines that this host owns, and what their actors share. They outlive its leases.
@@ -265,20 +265,6 @@ impl Machines {
             drivers: self.drivers,
             platform: self.host.parts.driver.platform(),
         }
-    }
-
-    /// Starts to read how much memory is left, and to evict paused guests when that is too little.
-    pub fn watch_memory(self: &Arc<Self>) {
-        let machines = self.clone();
-        self.env.spawn(async move {
-            loop {
-                let memory = machines.host.parts.driver.memory();
-                if machines.guest_memory.update(memory) && machines.lease().is_live() {
-                    machines.advertise();
-                }
-                machines.env.sleep_coarsely(MEMORY_SAMPLE_INTERVAL).await;
-            }
-        });
     }
 
     /// Whether the orphans can do without the slot that has just been taken here for a new machine.

@@ -82,7 +82,7 @@ pub const DELIVERY_TIME: Duration = Duration::from_millis(250);
 
 // Guests' memory.
 
-/// How often the computer's memory is read, and the paused guests are measured again.
+/// How often the computer's memory is read, and the paused guests are measured again, while much is left.
 pub const MEMORY_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// One part in this many of the memory is the reserve, up to [`MAX_RESERVE_BYTES`].
 pub const RESERVE_ONE_IN: u64 = 16;

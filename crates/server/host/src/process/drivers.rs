@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use roost_driver::{Driver, Guest, GuestError, HostMemory, KeptGuest, Launch, ProbeDriver};
+use roost_driver::{
+    Driver, Guest, GuestError, Haltable, HostMemory, KeptGuest, Launch, ProbeDriver,
+};
 use roost_qemu::{ControlGroups, Limits, Policy, QemuDriver};
 use roost_types::{Drivers, Name, Platform};
 
@@ -60,6 +62,10 @@ impl Driver for HostDrivers {
 
     fn memory(&self) -> Option<HostMemory> {
         self.memory.read()
+    }
+
+    fn haltable_guests(&self) -> Vec<Arc<dyn Haltable>> {
+        self.linux.as_ref().map_or_else(Vec::new, Driver::haltable_guests)
     }
 
     async fn start(&self, launch: Launch) -> Result<Arc<dyn Guest>, GuestError> {

@@ -45,7 +45,7 @@ pub struct Qemu {
     pub network: Network,
     pub lifecycle: Lifecycle,
     pub config: VmConfig,
-    pid: u32,
+    pub pid: u32,
     /// The host's end of the console, for writing.
     keyboard: std::os::unix::net::UnixStream,
     disks: [Arc<SetOnce<Arc<dyn Disk>>>; 2],

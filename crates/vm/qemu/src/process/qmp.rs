@@ -19,6 +19,9 @@ pub struct Qmp {
     /// Numbers the commands, so that the answer to one that was given up on is passed over.
     sent: u64,
     is_running: bool,
+    /// Whether the guest would be running if it were not halted.
+    is_meant_to_run: bool,
+    is_halted: bool,
     /// Whether the guest has stopped, and QEMU has yet to be asked why.
     has_new_stop: bool,
 }
@@ -35,10 +38,20 @@ pub async fn watch_health(qmp: Weak<Mutex<Qmp>>, stop: CancellationToken) {
 }
 
 impl Qmp {
+    fn new(socket: UnixStream) -> Self {
+        Self {
+            lines: Framed::new(socket, LinesCodec::new_with_max_length(MAX_REPLY_BYTES)),
+            sent: 0,
+            is_running: false,
+            is_meant_to_run: false,
+            is_halted: false,
+            has_new_stop: false,
+        }
+    }
+
     /// Returns once QEMU has set up its machine.
     pub async fn open(socket: UnixStream) -> io::Result<Self> {
-        let lines = Framed::new(socket, LinesCodec::new_with_max_length(MAX_REPLY_BYTES));
-        let mut qmp = Self { lines, sent: 0, is_running: false, has_new_stop: false };
+        let mut qmp = Self::new(socket);
         qmp.next().await?;
         qmp.call("qmp_capabilities", json!({})).await?;
         Ok(qmp)
@@ -46,13 +59,8 @@ impl Qmp {
 
     /// Goes on where the last binary has left a stopped guest.
     pub fn reopen(socket: UnixStream) -> Self {
-        let lines = Framed::new(socket, LinesCodec::new_with_max_length(MAX_REPLY_BYTES));
-        Self {
-            lines,
-            sent: u64::from(rand::random::<u32>()) << 16,
-            is_running: false,
-            has_new_stop: true,
-        }
+        let sent = u64::from(rand::random::<u32>()) << 16;
+        Self { sent, has_new_stop: true, ..Self::new(socket) }
     }
 
     pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
@@ -75,8 +83,13 @@ impl Qmp {
         Ok(processors.as_array().into_iter().flatten().filter_map(thread).collect())
     }
 
-    /// Lets the guest run, and waits until it does: its state may still be loading.
+    /// Lets the guest run, and waits until it does: its state may still be loading. One that is halted
+    /// runs once that is over.
     pub async fn run(&mut self) -> io::Result<()> {
+        self.is_meant_to_run = true;
+        if self.is_halted {
+            return Ok(());
+        }
         self.call("cont", json!({})).await?;
         while !self.is_running {
             self.next().await?;
@@ -86,8 +99,21 @@ impl Qmp {
 
     /// Stops the guest. This fails if KVM had given up on it, so that no such guest is saved.
     pub async fn stop(&mut self) -> io::Result<()> {
+        self.is_meant_to_run = false;
         self.call("stop", json!({})).await?;
         self.check_health().await
+    }
+
+    /// Keeps the guest's processors stopped whatever else is asked, or ends that. Says whether the guest has
+    /// begun to run again.
+    pub async fn set_halted(&mut self, is_halted: bool) -> io::Result<bool> {
+        if std::mem::replace(&mut self.is_halted, is_halted) == is_halted || !self.is_meant_to_run {
+            return Ok(false);
+        }
+        match is_halted {
+            true => self.call("stop", json!({})).await.map(|_| false),
+            false => self.run().await.map(|()| true),
+        }
     }
 
     /// Fails if KVM has given up on the guest, since QEMU then only stops it. This makes no system call

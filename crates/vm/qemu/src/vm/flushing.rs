@@ -1,7 +1,7 @@
 //! Saving the memory of a guest that runs on, with as short a pause as can be.
 
 use bytes::Bytes;
-use roost_driver::GuestError;
+use roost_driver::{Guest, GuestError};
 
 use super::Vm;
 use crate::memory::{Ledger, Saving};
@@ -11,10 +11,12 @@ impl Vm {
     /// See [`roost_driver::Guest::copy_ahead`].
     pub(super) async fn copy_while_running(&self, max_pages: usize) -> Result<bool, GuestError> {
         let ledger = self.ledger.clone().lock_owned().await;
+        // A halted guest changes no more, so its steps come to an end however many they are.
+        let most = if self.is_halted() { usize::MAX } else { MAX_FLUSHED_PAGES };
         let copy = move |ledger: &mut Ledger, saving: Saving| {
             ledger.discard_freed(saving, false);
             match saving.mapping.scan()?.written {
-                written if written.len() > MAX_FLUSHED_PAGES => Ok(None),
+                written if written.len() > most => Ok(None),
                 written if written.len() <= max_pages => Ok(Some(true)),
                 written => ledger.copy_ahead(saving, written.iter().collect(), max_pages).map(Some),
             }

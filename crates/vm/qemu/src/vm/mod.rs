@@ -3,6 +3,7 @@
 mod device_state;
 mod flushing;
 mod guest_files;
+mod halting;
 mod parking;
 mod passing_on;
 mod refreshing;
@@ -24,14 +25,15 @@ use roost_init::protocol::{Call, FREEZES, PARKS};
 use roost_types::{Platform, ServiceCounts};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
 
 pub use self::device_state::{DeviceState, Hardware, ImageId, as_image};
+use self::halting::Halter;
+pub use self::halting::haltable_guests;
 use self::parking::Mailbox;
 pub use self::passing_on::{
     Inheritance, Inherited, end_kept_guests, keep_captured_guests, pass_on_kept_guests,
 };
-use self::refreshing::Refresher;
+use self::refreshing::{CatchingUp, Refresher};
 use self::service::Declaration;
 use self::trimming::Frozen;
 use self::trust::Trust;
@@ -47,7 +49,9 @@ pub struct Vm {
     qemu: Arc<Qemu>,
     refresher: Refresher,
     /// Sets the clock again after a slow refresh, until the guest is next stopped.
-    catching_up: Mutex<Option<AbortOnDropHandle<()>>>,
+    catching_up: CatchingUp,
+    /// None until it is assigned.
+    halter: Option<Arc<Halter>>,
     default_port: u16,
     memory: Space,
     saved: DeviceState,
@@ -77,7 +81,8 @@ impl Vm {
                 name: "localhost".parse().expect("it is a DNS label"),
                 clock: None,
             },
-            catching_up: Mutex::default(),
+            catching_up: CatchingUp::default(),
+            halter: None,
             default_port: 0,
             memory,
             service: Declaration::new(saved.service.clone(), saved.hardware.service_counts),
@@ -95,9 +100,11 @@ impl Vm {
     pub fn assign(mut self, launch: Launch, policy: &Arc<Policy>) -> Self {
         self.qemu.assign(&launch);
         if let Some(gate) = launch.outbound {
-            self.qemu.network.allow_outbound(policy.clone(), gate, launch.console);
+            self.qemu.network.allow_outbound(policy.clone(), gate, launch.console.clone());
         }
         self.refresher = Refresher { name: launch.name, clock: launch.clock };
+        let (refresher, catching_up) = (self.refresher.clone(), self.catching_up.clone());
+        self.halter = Some(Halter::new(&self.qemu, refresher, catching_up, launch.console));
         (self.default_port, self.memory) = (launch.settings.port, launch.memory);
         self.saved.image = None;
         self.report_crash();
@@ -196,8 +203,10 @@ impl Vm {
 
     /// Stops the guest, and says where it waits if it is still `parked`.
     async fn stop(&self, parked: Option<(u64, u64)>) -> io::Result<Option<Mailbox>> {
-        self.catching_up.lock().take();
+        self.catching_up.end();
         self.qemu.qmp.lock().await.stop().await?;
+        // The end of a halt may have come while that waited.
+        self.catching_up.end();
         let mapping = self.qemu.mapping.clone();
         let find = move || parked.and_then(|(page, nonce)| Mailbox::find(&mapping, page, nonce));
         let mailbox = tokio::task::spawn_blocking(find).await?;
@@ -288,8 +297,7 @@ impl Vm {
 
     /// Refreshes a guest whose init has been too slow, whenever that gets to run.
     fn refresh_later(&self) {
-        let task = tokio::spawn(self.refresher.clone().catch_up(self.qemu.clone()));
-        *self.catching_up.lock() = Some(AbortOnDropHandle::new(task));
+        self.catching_up.begin(self.refresher.clone(), self.qemu.clone());
     }
 
     /// Waits for init's reply for as long as the guest lives.
@@ -337,6 +345,10 @@ impl Guest for Vm {
 
     fn usage(&self) -> Option<roost_driver::ProcessUsage> {
         self.qemu.usage()
+    }
+
+    fn is_halted(&self) -> bool {
+        self.halter.as_ref().is_some_and(|it| it.is_halted())
     }
 
     fn runs_any_server(&self) -> bool {

@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roost_driver::GuestError;
+use roost_driver::{Guest, GuestError};
 use roost_init::protocol::{Call, Refresh, mailbox};
 use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::SHORT_PAUSE;
@@ -62,7 +62,8 @@ impl Vm {
     /// Asks init to park. Returns its mailbox's physical page, and the nonce that should be there.
     pub(super) async fn park(&self) -> Option<(u64, u64)> {
         let nonce = new_nonce();
-        let call = self.saved.parks.then(|| self.qemu.network.call(|| Call::Park { nonce }))?;
+        let can_park = self.saved.parks && !self.is_halted();
+        let call = can_park.then(|| self.qemu.network.call(|| Call::Park { nonce }))?;
         let page =
             self.qemu.lifecycle.stop.run_until_cancelled(timeout(INIT_CALL_TIMEOUT, call)).await;
         Some((page?.ok()?, nonce))

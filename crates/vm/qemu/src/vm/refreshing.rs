@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use roost_driver::{Clock, GuestError};
 use roost_init::protocol::{Call, Refresh};
 use roost_types::Name;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::process::Qemu;
 use crate::tuning::CLOCK_SLACK;
@@ -31,10 +33,21 @@ impl Refresher {
         let call = qemu.network.call(|| Call::Refresh(self.now()));
         qemu.lifecycle.stop.run_until_cancelled(call).await.map(drop).ok_or(GuestError::Gone)
     }
+}
 
+/// Sets a guest's clock again in the background. Clones share it.
+#[derive(Clone, Default)]
+pub struct CatchingUp(Arc<Mutex<Option<AbortOnDropHandle<()>>>>);
+
+impl CatchingUp {
     /// Calls until init answers promptly, since a reading that waited leaves the clock behind.
-    pub async fn catch_up(self, qemu: Arc<Qemu>) {
-        until_prompt(|| self.call(&qemu)).await;
+    pub fn begin(&self, refresher: Refresher, qemu: Arc<Qemu>) {
+        let task = tokio::spawn(async move { until_prompt(|| refresher.call(&qemu)).await });
+        *self.0.lock() = Some(AbortOnDropHandle::new(task));
+    }
+
+    pub fn end(&self) {
+        self.0.lock().take();
     }
 }
 

@@ -280,7 +280,7 @@ impl Owner<'_> {
             let permit = admit(&machines.wake_queue).await?.expiring_after(START_PERMIT_TIME);
             (Some(place), None, Some(permit))
         };
-        machines.guest_memory.admit_start(&self.settings()).map_err(RouteError::Failed)?;
+        machines.admit_start(&self.context.name, &self.settings()).map_err(RouteError::Failed)?;
         let (fetches, cpu) = (self.spaces.fetches(), CpuMeter::default());
         let sample =
             || cpu.read().filter(|_| !self.spaces.is_being_read()).zip(Some(self.spaces.fetches()));

@@ -102,3 +102,40 @@ async fn a_host_evicts_paused_guests_and_then_refuses_wakes_and_the_kernel_kills
     retried(async || client.wake(&refused).await).await;
     assert!(!group.has_killed());
 }
+
+/// L1057. The neighbour is the larger, so it is the one that the kernel would kill.
+#[tokio::test]
+async fn a_guest_that_grows_past_its_hosts_memory_is_put_to_sleep_and_its_neighbour_runs_on() {
+    let accel = std::env::var("ROOST_TEST_ACCEL").unwrap_or("tcg".into());
+    let (group, lab) = (Group::new(), Lab::start(0).await);
+    import_small_image(&lab, &format!("--accel {accel}")).await;
+    let client = lab.client(lab.add_host(group.host(&accel)).await.unwrap());
+    for name in ["neighbour", "grower"] {
+        lab.create_linux(name, "--memory-mib 1024").await;
+        retried(async || client.wake(name).await).await;
+        lab.sh(name, &format!("echo {name} >/dev/shm/name")).await;
+    }
+    lab.sh("neighbour", "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=180").await;
+    let grow = "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=450 && echo grown >/dev/shm/name";
+    succeeds(lab.cli("exec grower --detach -- sh -c").arg(grow)).await;
+    while lab.total_so_far("roost_machines_shed_total").await == 0.0 {
+        assert!(!group.has_killed(), "the kernel has killed a guest");
+        assert_eq!(lab.sh("neighbour", "cat /dev/shm/name").await, "neighbour");
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    assert_eq!(lab.total("roost_guests_halted_total").await, 1.0);
+    let Err(CallError::Refused(answer)) = client.wake("grower").await else { panic!("it woke") };
+    assert_eq!((error_status(&answer), answer.error_code()), (503, Some("overloaded")));
+    assert_eq!(lab.sh("neighbour", "cat /dev/shm/name").await, "neighbour");
+
+    // Once there is room, its program goes on from where it was.
+    fs::write(group.0.join("memory.max"), format!("{}M", LIMIT_MIB + 600)).unwrap();
+    retried(async || client.wake("grower").await).await;
+    while lab.sh("grower", "cat /dev/shm/name").await != "grown" {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    for name in ["neighbour", "grower"] {
+        assert_eq!(client.machine(name).await.unwrap().epoch, 1);
+    }
+    assert!(!group.has_killed());
+}
