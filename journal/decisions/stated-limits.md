@@ -11,7 +11,7 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | H30 | Stays, open | A lost log looks like one that is about to be put back, and collecting its pin would destroy that fork's data. Only space is lost, and `fsck` names the pin. A separate check found this a trade-off. The fix that it named was built, and not kept. | `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` |
 | LM28 | Fixed for suspends, idle sleeps, checkpoints, forks and images (W1055), and for moves (W1064). | Reproduced on a real guest: 1,108 repeated draws. A capture now waits until the guest has parked. A move or an exit must still take a hung guest, which then lets nothing out while a crash could resume that memory. | `copies_of_a_guest_that_was_slow_to_park_repeat_no_random_bytes`; `a_guest_that_a_move_took_unparked_answers_only_once_no_crash_could_resume_that_memory` |
 | LM5 | Fixed where another host has room and there is time (L1056). A rest stays (L1057). | A short host now moves its largest running guests away. Fast growth or a full fleet still ends in the kernel's kill. Putting guests to sleep and counting their whole sizes were built, and not kept. Holding page faults was not tried. No real kill was provoked. | `a_host_whose_guests_have_grown_into_its_reserve_moves_just_enough_of_them_away`, `a_host_that_runs_short_of_memory_moves_a_running_guest_to_one_that_has_room`. L1057 has since been [fixed](shortage.md). |
-| LM32 | Fixed for the one way found that a tenant has (H1058). A rest stays (H1059). | A wedged Linux guest already moved. One that floods its disk and never syncs did not, and now does. A stopped process is now continued. One that is hung cannot give its state, so a time limit would lose memory. | `a_guest_that_floods_its_disk_and_never_syncs_holds_up_neither_a_drain_nor_an_exit`; `known_bug_a_guest_whose_process_cannot_be_paused_holds_up_a_drain` |
+| LM32 | Fixed for the one way found that a tenant has (H1058). A rest stays (H1059). | A wedged Linux guest already moved. One that floods its disk and never syncs did not, and now does. A stopped process is now continued. One that is hung cannot give its state, so a time limit would lose memory. | `a_guest_that_floods_its_disk_and_never_syncs_holds_up_neither_a_drain_nor_an_exit`; `a_drain_waits_for_a_process_that_cannot_be_paused_and_moves_it_with_its_memory_once_it_can` |
 | H1's rest | Stays (L1060). | Reproduced in the simulator. The host cannot be told from a dead one within `failover`'s 10 s. The failed attempts are H1's; there was no new one. | `known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their_memory` |
 | LB3 | The outage's exception is fixed for ride-outs up to 43 s (L1061). A rest stays (L1062). | Above 43 s, `ride-out` and `disk-minute` conflict. A host cannot see slow write-back, so it has guests sync every 20 s. The cache of a guest that was resumed unsynced was only read, and has no test. | `no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out`; `known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out`, `known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved` |
 | LB2 | Fixed for one machine's writes. A rest stays (L1063). | The writes were acknowledged before the fall, so only slowing every link helps. Each disk is now bounded. The bounds that would cover several machines, or a save, make an exit slower, and were not kept. The clause on format 5 was not tried. | `one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest`; `known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest` |

@@ -288,15 +288,21 @@ fn a_host_that_is_leaving_waits_for_as_long_as_a_guest_is_busy() {
 
 /// H1059.
 #[test]
-#[should_panic(expected = "the drain has not ended")]
-fn known_bug_a_guest_whose_process_cannot_be_paused_holds_up_a_drain() {
+fn a_drain_waits_for_a_process_that_cannot_be_paused_and_moves_it_with_its_memory_once_it_can() {
     scenario_times(1, hosts(2), async |world| {
-        let name = &populate(world, "m", 1, 0).await[0];
-        let ((owner, _), _hung) = (owner_and_others(world, name), world.trouble(Trouble::Guest));
-        world.guests()[0].hang();
+        let mut names = populate(world, "hung", 1, 0).await;
+        let guest = world.guests().remove(0);
+        names.extend(populate(world, "m", 5, 0).await);
+        let (name, (owner, _)) = (&names[0], owner_and_others(world, &names[0]));
+        let hung = world.trouble(Trouble::Guest);
+        guest.keep_busy(seconds(600));
         world.drain(&owner, true).await;
-        let has_moved = world.until(seconds(600), || !is_on(world, name, &owner));
-        assert!(has_moved.await, "the drain has not ended");
+        world.pass_ms(590_000).await;
+        assert_eq!(Vec::from_iter(names.iter().filter(|it| is_on(world, it, &owner))), [name]);
+        assert!(world.until(seconds(30), || !is_on(world, name, &owner)).await);
+        drop(hung);
+        count(world, name).await.expect("it has moved");
+        assert_eq!(world.oracle().counted("boots"), 6);
     });
 }
 
