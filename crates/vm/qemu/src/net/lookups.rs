@@ -82,18 +82,68 @@ pub async fn write_message(
     stream.write_all(&[&(message.len() as u16).to_be_bytes(), message].concat()).await
 }
 
-/// Which names have lately had which addresses.
+/// A name, an address that it has had, and for how many more seconds of the guest's running that counts.
+pub type SavedAddress = (Domain, Ipv4Addr, u32);
+
+#[derive(Default)]
+struct Known {
+    good_until: HashMap<(Ipv4Addr, Domain), Instant>,
+    /// Set while the guest's clock stands still.
+    stopped_at: Option<Instant>,
+}
+
+impl Known {
+    fn now(&self) -> Instant {
+        self.stopped_at.unwrap_or_else(Instant::now)
+    }
+}
+
+/// Which names have lately had which addresses. That allows nothing by itself: each connection is judged by
+/// the rules that its machine has then.
+///
+/// The guest keeps an answer by its own clock, which stands still in a pause or a sleep. So does this,
+/// and it is saved with the guest.
 #[derive(Default)]
 pub struct AddressBook {
-    good_until: Mutex<HashMap<(Ipv4Addr, Domain), Instant>>,
+    known: Mutex<Known>,
     /// The rules whose domains were last looked up all together, and when that ended.
     last_survey: tokio::sync::Mutex<Option<(Egress, Instant)>>,
 }
 
 impl AddressBook {
+    /// Follows the guest's clock as it stops or goes on.
+    pub fn set_running(&self, is_running: bool) {
+        let (known, now) = (&mut *self.known.lock(), Instant::now());
+        if !is_running {
+            known.stopped_at.get_or_insert(now);
+        } else if let Some(stopped_at) = known.stopped_at.take() {
+            known.good_until.values_mut().for_each(|until| *until += now - stopped_at);
+        }
+    }
+
+    pub fn save(&self) -> Vec<SavedAddress> {
+        let known = self.known.lock();
+        let save = |((address, name), until): (&(Ipv4Addr, Domain), &Instant)| {
+            let left = until.duration_since(known.now());
+            (!left.is_zero()).then(|| (name.clone(), *address, left.as_secs_f64().ceil() as u32))
+        };
+        known.good_until.iter().filter_map(save).collect()
+    }
+
+    /// Takes what was saved with a guest that has yet to run again.
+    pub fn load(&self, saved: Vec<SavedAddress>) {
+        let now = Instant::now();
+        let load = |(name, address, left_s): SavedAddress| {
+            ((address, name), now + Duration::from_secs(left_s.into()))
+        };
+        let good_until = saved.into_iter().map(load).collect();
+        *self.known.lock() = Known { good_until, stopped_at: Some(now) };
+    }
+
     /// Notes the addresses in a name server's `answer` for `name`, which may have come by way of aliases.
     pub fn learn(&self, name: &Domain, answer: &[u8]) {
-        let (mut known, now) = (self.good_until.lock(), Instant::now());
+        let mut known = self.known.lock();
+        let (now, known) = (known.now(), &mut known.good_until);
         for record in parse(answer).iter().flat_map(|packet| &packet.answers) {
             let RData::A(found) = &record.rdata else { continue };
             if known.len() >= MAX_KNOWN_ADDRESSES {
@@ -107,12 +157,14 @@ impl AddressBook {
     }
 
     pub fn names_of(&self, address: Ipv4Addr) -> Vec<Domain> {
-        let (known, now) = (self.good_until.lock(), Instant::now());
-        let found = known.iter().filter(|((its, _), until)| *its == address && **until > now);
+        let known = self.known.lock();
+        let now = known.now();
+        let found =
+            known.good_until.iter().filter(|((its, _), until)| *its == address && **until > now);
         found.map(|((_, name), _)| name.clone()).collect()
     }
 
-    /// Looks `name` up, for a guest that has kept an address through a sleep or past its time.
+    /// Looks `name` up, for a guest that has kept an address past its time.
     pub async fn look_up(&self, servers: &NameServers, name: Domain) {
         let question = Question { name, kind: TYPE::A.into() };
         let asking = async {
@@ -138,5 +190,35 @@ impl AddressBook {
             let _ = timeout(RESOLVE_TIMEOUT, all).await;
             *last = Some((rules.clone(), Instant::now()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_ages_only_while_its_guest_runs_in_this_process_or_the_next() {
+        let (name, address) = (Domain::exact("api.test").unwrap(), Ipv4Addr::new(203, 0, 113, 2));
+        let pass = |seconds| sleep(Duration::from_secs(seconds));
+        let mut book = AddressBook::default();
+        book.load(vec![(name.clone(), address, 60)]);
+        for has_new_process in [false, true] {
+            book.set_running(true);
+            pass(25).await;
+            book.set_running(false);
+            pass(86_400).await;
+            if has_new_process {
+                let saved = std::mem::take(&mut book).save();
+                book.load(saved);
+            }
+        }
+        book.set_running(true);
+        pass(9).await;
+        assert_eq!(book.names_of(address), [name]);
+        pass(1).await;
+        assert!(book.names_of(address).is_empty() && book.save().is_empty());
     }
 }

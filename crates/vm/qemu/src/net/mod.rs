@@ -47,6 +47,7 @@ pub use self::ethernet::GUEST_MAC;
 use self::ethernet::{HOST_ADDRESS, NAME_SERVER};
 use self::intake::{Allowance, Event};
 pub use self::interception::Secrets;
+pub use self::lookups::SavedAddress;
 use self::lookups::Transport;
 use self::outlet::{OUT_OF_BOUNDS, Outlet};
 pub use self::policy::Policy;
@@ -172,6 +173,11 @@ impl Network {
 
     pub fn outlet(&self) -> Option<&Arc<Outlet>> {
         self.0.outbound.get()
+    }
+
+    /// Says whether the guest's clock runs, by which it keeps the answers to its look-ups.
+    pub fn set_clock_running(&self, is_running: bool) {
+        self.outlet().inspect(|it| it.addresses.set_running(is_running));
     }
 
     /// Completes when the init of a guest that is booting asks for its first refresh.

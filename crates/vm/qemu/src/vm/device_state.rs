@@ -12,7 +12,7 @@ use super::parking::Mailbox;
 use super::service::Known;
 use crate::cpu_model::CpuModel;
 use crate::memory::FuseFiles;
-use crate::net::NetworkState;
+use crate::net::{NetworkState, SavedAddress};
 
 /// Tells one image's snapshot from every other.
 pub type ImageId = u128;
@@ -57,6 +57,8 @@ roost_types::tagged! {
         required has_balloon: bool,
         /// The calls on its service that it has acted on.
         ignorable service_counts: ServiceCounts,
+        /// The answers to its look-ups that it may still be using.
+        ignorable addresses: Vec<SavedAddress>,
     }
 }
 
@@ -70,7 +72,10 @@ impl Format for DeviceState {
 
 /// Marks a capture's device state as that of an image, from which many machines will start.
 pub fn as_image(state: &[u8]) -> Result<Bytes, GuestError> {
-    Ok(DeviceState { image: Some(rand::random()), ..DeviceState::read(state)? }.write())
+    let mut state = DeviceState { image: Some(rand::random()), ..DeviceState::read(state)? };
+    // An image may be in use for years, in which its build's addresses pass to others.
+    state.hardware.addresses.clear();
+    Ok(state.write())
 }
 
 impl DeviceState {

@@ -74,8 +74,13 @@ impl Haltable for Halter {
         self.runtime.spawn(async move {
             // These tasks may run in any order, so each applies the latest wish.
             let mut qmp = qemu.qmp.lock().await;
-            match qmp.set_halted(wanted.load(SeqCst)).await {
-                Ok(true) => catching_up.begin(refresher, qemu.clone()),
+            let is_halted = wanted.load(SeqCst);
+            match qmp.set_halted(is_halted).await {
+                Ok(true) => {
+                    qemu.network.set_clock_running(true);
+                    catching_up.begin(refresher, qemu.clone());
+                }
+                Ok(false) if is_halted => qemu.network.set_clock_running(false),
                 Ok(false) => {}
                 // QMP fails only when QEMU is beyond saving.
                 Err(_) => qemu.lifecycle.stop.cancel(),

@@ -102,6 +102,8 @@ impl Vm {
         if let Some(gate) = launch.outbound {
             self.qemu.network.allow_outbound(policy.clone(), gate, launch.console.clone());
         }
+        let addresses = std::mem::take(&mut self.saved.hardware.addresses);
+        self.qemu.network.outlet().inspect(|it| it.addresses.load(addresses));
         self.refresher = Refresher { name: launch.name, clock: launch.clock };
         let (refresher, catching_up) = (self.refresher.clone(), self.catching_up.clone());
         self.halter = Some(Halter::new(&self.qemu, refresher, catching_up, launch.console));
@@ -114,7 +116,7 @@ impl Vm {
     /// Boots a guest whose kernel has started, and is stopped where it waits to find its disks.
     pub async fn boot(mut self, deadline: tokio::time::Instant) -> Result<Self, GuestError> {
         let booted = async {
-            self.qemu.qmp.lock().await.run().await?;
+            self.run(None).await?;
             self.qemu.press_enter()?;
             self.qemu.network.listening().await;
             self.refreshed(None, Instant::now()).await?;
@@ -205,6 +207,7 @@ impl Vm {
     async fn stop(&self, parked: Option<(u64, u64)>) -> io::Result<Option<Mailbox>> {
         self.catching_up.end();
         self.qemu.qmp.lock().await.stop().await?;
+        self.qemu.network.set_clock_running(false);
         // The end of a halt may have come while that waited.
         self.catching_up.end();
         let mapping = self.qemu.mapping.clone();
@@ -238,6 +241,8 @@ impl Vm {
         saved.mailbox = mailbox;
         (saved.service, saved.hardware.service_counts) = self.service.known();
         saved.hardware.authority = self.trust.installed();
+        saved.hardware.addresses =
+            self.qemu.network.outlet().map(|it| it.addresses.save()).unwrap_or_default();
         saved.set_devices(&devices);
         saved.network = self.qemu.network.state();
         let (mut set, runs);
@@ -280,6 +285,7 @@ impl Vm {
         if let Some(mailbox) = mailbox {
             mailbox.post(&self.qemu.mapping, &self.refresher.now()).await?;
         }
+        self.qemu.network.set_clock_running(!self.is_halted());
         self.qemu.qmp.lock().await.run().await.map(|()| began)
     }
 

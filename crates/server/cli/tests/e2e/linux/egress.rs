@@ -84,6 +84,34 @@ async fn new_rules_cut_only_what_they_refuse_and_hold_wherever_the_machine_goes(
     check("vole").await;
 }
 
+/// W1760.
+#[tokio::test]
+async fn an_address_that_a_guest_has_looked_up_goes_with_its_memory_for_as_long_as_its_rules_allow()
+{
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let lab = internet.fleet(1).await;
+    let client = lab.client(0);
+    lab.create_linux("vole", "--allow *.wild.test").await;
+    let fetch = async |name| {
+        let kept = "--resolve balanced.wild.test:80:203.0.113.2";
+        lab.sh(name, &format!("curl -s {kept} http://balanced.wild.test || echo refused")).await
+    };
+    assert_eq!(lab.sh("vole", "curl -sS http://balanced.wild.test").await, "ok");
+    client.suspend("vole").await.unwrap();
+    client.fork("vole", "pup", None).await.unwrap();
+    assert_eq!([fetch("vole").await, fetch("pup").await], ["ok"; 2]);
+
+    client.suspend("pup").await.unwrap();
+    succeeds(&mut lab.cli("egress set pup --allow good.test")).await;
+    assert_eq!(fetch("pup").await, "refused");
+    succeeds(&mut lab.cli("reboot vole")).await;
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(fetch("vole").await, "refused");
+}
+
 #[tokio::test]
 async fn python_sets_and_updates_a_sandboxs_network() {
     if !is_inside_namespaces().await {

@@ -18,6 +18,8 @@ function resolve(query, isDatagram) {
   const count = Number(query[at + 2] === 1 && !isCut);
   const head = [query[0], query[1], isCut ? 0x83 : 0x81, 0x80, 0, 1, 0, count, 0, 0, 0, 0];
   const record = [0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 0, 0, 4, ...(ADDRESSES[name] ?? [203, 0, 113, 2])];
+  // Like a load balancer's, this name gives another address after its first answer.
+  if (count && name === "balanced.wild.test") ADDRESSES[name] = [203, 0, 113, 3];
   return Buffer.from([...head, ...query.subarray(12, at + 5), ...(count ? record : [])]);
 }
 
