@@ -41,5 +41,6 @@ pub use self::net::{Authority, Policy, Secrets};
 pub use self::parent::run_beside_parent;
 pub use self::platform::{Accel, is_emulating};
 pub use self::process::ControlGroups;
+pub use self::tuning::ORPHAN_GRACE;
 pub use self::vm::{Inheritance, as_image, keep_captured_guests, pass_on_kept_guests};
 pub use self::warm_up::run_a_command;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use roost_listener::Closing;
 use roost_node::{FINISH_REQUESTS_FOR, Node, SAME_SIGNAL_WITHIN, Unsaved};
-use roost_types::Instant;
+use roost_qemu::{ORPHAN_GRACE, Policy};
+use roost_types::{Env, Instant};
 
 use super::in_place::Binary;
 use super::signals::Signals;
@@ -18,6 +19,7 @@ pub struct Exit<'a> {
     pub node: &'a Node,
     pub api: &'a Api,
     pub dispatcher: &'a Dispatcher,
+    pub policy: &'a Policy,
     pub signals: Signals,
     pub linger: Duration,
     /// Has the listener take no more requests.
@@ -35,7 +37,12 @@ impl Exit<'_> {
         tokio::join!(self.node.write_last_usage(), env.sleep(EXIT_GRACE));
         let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
         let _ = env.timeout_at(began + self.linger, signalled).await;
-        self.stop_serving(env.now().min(began + self.linger)).await;
+        let due = env.now().min(began + self.linger);
+        self.stop_serving(due).await;
+        tokio::select! {
+            () = let_guests_uploads_finish(env, self.policy, due + FINISH_REQUESTS_FOR) => {}
+            () = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN) => {}
+        }
         self.node.finish_deliveries().await;
         self.node.end_lease().await;
         // Peers send calls here until they hear of that.
@@ -58,6 +65,7 @@ impl Exit<'_> {
             self.dispatcher.late_requests.take();
             let _ = env.timeout(HEAD_START_FOR_STREAMS, self.closing.finish_connections()).await;
             let_finish(self.dispatcher, self.closing.finish_connections(), due).await;
+            let_guests_uploads_finish(env, self.policy, due + FINISH_REQUESTS_FOR).await;
             close_after_late_clients(self.dispatcher, &self.closing, self.serving.clone()).await;
             node.write_last_usage().await;
             node.promise_to_restart().await;
@@ -67,6 +75,9 @@ impl Exit<'_> {
             () = self.signals.next() => return self.leave().await.map(|()| None),
         }
         let outcome = self.give_up_machines().await;
+        // The machines have no owner meanwhile, so uploads that have only just been ended get little time.
+        let until = (due + FINISH_REQUESTS_FOR).min(env.now() + ORPHAN_GRACE);
+        let_guests_uploads_finish(env, self.policy, until).await;
         // This seldom has anything left to write, while the machines wait for an owner.
         node.write_last_usage().await;
         node.hand_deliveries_over().await;
@@ -148,5 +159,16 @@ async fn let_finish(dispatcher: &Dispatcher, connections: impl Future, since: In
         () = dispatcher.time_to_exit(since + FINISH_REQUESTS_FOR) => {
             tracing::warn!("cutting off unfinished responses");
         }
+    }
+}
+
+/// Waits for the uploads that guests have ended, and take for delivered.
+async fn let_guests_uploads_finish(env: &Env, policy: &Policy, until: Instant) {
+    if env
+        .timeout_at(until.max(env.now() + RESTART_GRACE), policy.until_ended_uploads_are_sent())
+        .await
+        .is_err()
+    {
+        tracing::warn!("a guest has ended an upload that its server is too slow to take");
     }
 }

@@ -180,7 +180,7 @@ async fn serve(
     env.spawn(port.serve(Arc::new(Peers { node: node.clone(), ingress: ingress.clone() })));
     dispatcher.ingress.get_or_init(|| ingress);
     keys_read.await;
-    api.open(node.clone(), builds(node.clone()), vault, policy);
+    api.open(node.clone(), builds(node.clone()), vault, policy.clone());
 
     let mut monitor = CrashMonitor::new(&node, &args.bucket, args.bucket_endpoint.as_deref())?;
     let upgrade = tokio::select! {
@@ -194,7 +194,16 @@ async fn serve(
     supervisor::extend_stop_timeout(&env);
     api.leave();
     let (linger, dispatcher) = (Duration::from_secs(args.linger_s), &*dispatcher);
-    let exit = Exit { node: &node, api: &api, dispatcher, signals, linger, closing, serving };
+    let exit = Exit {
+        node: &node,
+        api: &api,
+        dispatcher,
+        policy: &policy,
+        signals,
+        linger,
+        closing,
+        serving,
+    };
     let Some(binary) = upgrade else { return Ok(exit.leave().await.map(|()| None)?) };
     Ok(exit.prepare_for(binary).await?)
 }

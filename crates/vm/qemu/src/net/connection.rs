@@ -71,6 +71,17 @@ impl Connection {
         std::future::poll_fn(|context| self.poll_delivered(context)).await;
     }
 
+    /// Tells whether the guest has ended its data, though some may be unread. It must not outlive the
+    /// connection.
+    pub(super) fn has_ended(&self) -> impl Fn() -> bool + use<> {
+        use smoltcp::socket::tcp::State::{CloseWait, Closing, LastAck, TimeWait};
+        let (shared, handle) = (self.shared.clone(), self.handle);
+        move || {
+            let state = shared.stack.lock().socket(handle).state();
+            matches!(state, CloseWait | LastAck | Closing | TimeWait)
+        }
+    }
+
     /// Completes when the guest no longer has the connection. It must not outlive the connection.
     ///
     /// A guest that has closed and one that has only shut down its sending half look alike, until

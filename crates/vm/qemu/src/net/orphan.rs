@@ -2,22 +2,58 @@
 //!
 //! A kernel goes on sending what was written to a closed socket, and so does the host. Like a
 //! kernel, it counts such sockets apart from their owners, and bounds their number and their time.
+//! They end with the host's process, so a planned exit waits for them.
 
+use std::convert::Infallible;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
+use roost_types::tuning::SHORT_PAUSE;
 use rustix::net::sockopt::{set_socket_linger, socket_linger};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::clearance::Clearance;
 use crate::sys::unsent_bytes;
 use crate::tuning::{ORPHAN_GRACE, ORPHAN_LIFETIME, ORPHAN_POLL_INTERVAL};
+
+/// A host's uploads that their guests have ended, and their servers have yet to take.
+#[derive(Default)]
+pub struct EndedUploads {
+    unsent: TaskTracker,
+    /// Relays look at their uploads only once somebody waits.
+    is_awaited: CancellationToken,
+}
+
+impl EndedUploads {
+    /// Completes when there is none.
+    pub async fn until_sent(&self) {
+        if !self.is_awaited.is_cancelled() {
+            self.is_awaited.cancel();
+            sleep(SHORT_PAUSE).await;
+        }
+        self.unsent.close();
+        self.unsent.wait().await;
+    }
+
+    /// Counts a relay's upload whenever its guest `has_ended` it and the socket to `far` has more to send.
+    pub(super) async fn count(&self, has_ended: impl Fn() -> bool, far: RawFd) -> Infallible {
+        self.is_awaited.cancelled().await;
+        let mut _token;
+        loop {
+            let is_unsent = has_ended() && unsent_bytes(far).is_ok_and(|count| count > 0);
+            _token = is_unsent.then(|| self.unsent.token());
+            sleep(ORPHAN_POLL_INTERVAL).await;
+        }
+    }
+}
 
 /// A relay's connection to its server. However the relay ends, the rest of an upload that the guest has
 /// ended becomes an [`Orphan`]. Left to the host's kernel, it would be sent whatever the rules said.
@@ -46,7 +82,8 @@ impl Far {
         if let (Some(far), Ok(runtime)) = (self.stream.take(), Handle::try_current())
             && far.set_zero_linger().is_ok()
         {
-            let orphan = Orphan { far, rest, clearance: self.clearance.clone() };
+            let _token = self.clearance.outlet.policy.ended_uploads.unsent.token();
+            let orphan = Orphan { far, rest, clearance: self.clearance.clone(), _token };
             self.place.spawn_on(orphan.finish(), &runtime);
         }
     }
@@ -70,6 +107,7 @@ struct Orphan {
     /// What has passed the gate, and is not yet in the socket.
     rest: BytesMut,
     clearance: Arc<Clearance>,
+    _token: TaskTrackerToken,
 }
 
 impl Orphan {

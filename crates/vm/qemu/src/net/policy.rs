@@ -10,6 +10,7 @@ use tokio::sync::{OnceCell, SetOnce};
 use super::descriptors::Descriptors;
 use super::interception::{Roots, Secrets};
 use super::names::NameServers;
+use super::orphan::EndedUploads;
 
 const fn range(a: u8, b: u8, c: u8, bits: u8) -> Ipv4Net {
     Ipv4Net::new_assert(Ipv4Addr::new(a, b, c, 0), bits)
@@ -48,6 +49,7 @@ pub struct Policy {
     peers: RwLock<Vec<IpAddr>>,
     pub(super) name_servers: NameServers,
     pub(super) descriptors: Descriptors,
+    pub(super) ended_uploads: EndedUploads,
     secrets: SetOnce<Arc<dyn Secrets>>,
     pub(super) roots: OnceCell<Roots>,
 }
@@ -66,6 +68,12 @@ impl Policy {
     /// Gives it the secrets that machines' rules name. Whatever needs them waits for this.
     pub fn set_secrets(&self, secrets: Arc<dyn Secrets>) {
         let _ = self.secrets.set(secrets);
+    }
+
+    /// Completes when servers have taken all the uploads that guests have ended. A guest takes those for
+    /// delivered, but they would be cut off with this process.
+    pub async fn until_ended_uploads_are_sent(&self) {
+        self.ended_uploads.until_sent().await;
     }
 
     pub(crate) async fn secrets(&self) -> &dyn Secrets {

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::SocketAddrV4;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -60,9 +61,17 @@ impl Relay {
             }
             let (far, mut unsent) = timeout(CONNECT_TIMEOUT, self.open(&mut guest)).await??;
             self.await_hello(&mut guest, &far, &mut unsent).await?;
-            match self.clearance.begin_interception() {
-                Some(name) => Box::pin(self.intercept(name, &mut guest, far, &unsent)).await,
-                None => self.carry(&mut guest, far, unsent).await,
+            let counted = outlet.policy.ended_uploads.count(guest.has_ended(), far.as_raw_fd());
+            let carried = async {
+                match self.clearance.begin_interception() {
+                    Some(name) => Box::pin(self.intercept(name, &mut guest, far, &unsent)).await,
+                    None => self.carry(&mut guest, far, unsent).await,
+                }
+            };
+            tokio::select! {
+                biased;
+                end = carried => end,
+                never = counted => match never {},
             }
         };
         match carried.await {

@@ -11,6 +11,7 @@ mod dashboard;
 mod e2b;
 mod e2b_control;
 mod egress;
+mod ended_uploads;
 mod exhaustion;
 mod flushing;
 mod freeing;
