@@ -55,4 +55,6 @@ gives all of that model or does not run it.
 | choose a model by default | hosts that chose for themselves would differ, and one that all can run would hide AVX-512 and most mitigations |
 | have a host advertise every processor that it can resume | a row and a summary each have room for one, and this matters only while a mixed fleet takes up its model |
 
+A new fleet has since come to [name a model by itself](fleet-processor.md).
+
 An abort with `failed to set MSR` now counts as lasting, so that such a wake does not get 503 for ever. No test causes one.

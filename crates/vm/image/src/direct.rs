@@ -42,9 +42,9 @@ pub struct DirectFlags {
     /// How the snapshot's machine is run, and so how those that start from it are
     #[arg(long, env = "ROOST_ACCEL", default_value = "auto")]
     accel: Accel,
-    /// Its processor under KVM, which should be the one that the hosts are given
+    /// Its processor under KVM, if the hosts are given another than the fleet's
     #[arg(long, env = "ROOST_CPU_MODEL", value_name = "MODEL")]
-    cpu_model: Option<roost_qemu::CpuModel>,
+    cpu_model: Option<roost_qemu::CpuChoice>,
     /// The Debian mirror
     #[arg(long, env = "ROOST_MIRROR", value_name = "URL")]
     mirror: Option<String>,
@@ -142,7 +142,8 @@ impl Direct {
         )
         .context("an image is booted as it is made, which cannot be done here")?;
         // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
-        fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+        let fleet = fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+        driver.take_processor_from(&fleet).await.context("cannot use the bucket")?;
 
         let scratch = tempfile::Builder::new().prefix("roost-image-").tempdir()?;
         let cache = Cache::on_disk(scratch.path().join("cache"), CACHE_BYTES)?;

@@ -7,13 +7,14 @@
 //! image carries on from there. Until then the copy has no disk, no outbound network and no name.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use anyhow::Context;
 use async_trait::async_trait;
 use futures::FutureExt;
 use roost_chunks::Space;
 use roost_driver::{Driver, Guest, GuestError, Haltable, KeptGuest, Launch};
+use roost_fence::fleet::{FleetError, FleetMember};
 use roost_types::{Drivers, Name, Platform};
 use tokio::runtime::Runtime;
 use tokio::time::Instant;
@@ -21,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::blank_volume::BlankVolume;
 use crate::boot::{self, Boot};
-use crate::cpu_model::CpuModel;
+use crate::cpu_model::{CpuChoice, CpuModel};
 use crate::jail;
 use crate::kernel_snapshot::{KernelSnapshot, KernelSnapshots, start_kernel};
 use crate::kvm_trial::KvmTrial;
@@ -60,7 +61,9 @@ pub struct QemuDriver(Arc<Shared>);
 struct Shared {
     installed: Arc<Installed>,
     accel: Accel,
-    cpu_model: Option<CpuModel>,
+    cpu_choice: Option<CpuChoice>,
+    /// What guests boot on under KVM, unless that is the host's own processor.
+    cpu_model: OnceLock<CpuModel>,
     kvm_trial: Arc<KvmTrial>,
     policy: Arc<Policy>,
     warm_processes: WarmPool<VmConfig, Qemu>,
@@ -75,10 +78,10 @@ impl QemuDriver {
         Self::with(accel, None, policy, Limits::default())
     }
 
-    /// The same, with a model of processor for guests under KVM, and other limits on each guest.
+    /// The same, with a choice of processor for guests under KVM, and other limits on each guest.
     pub fn with(
         accel: Accel,
-        cpu_model: Option<CpuModel>,
+        cpu_choice: Option<CpuChoice>,
         policy: Arc<Policy>,
         limits: Limits,
     ) -> anyhow::Result<Self> {
@@ -96,7 +99,11 @@ impl QemuDriver {
         let shared = Arc::new(Shared {
             installed,
             accel,
-            cpu_model,
+            cpu_choice,
+            cpu_model: match cpu_choice {
+                Some(CpuChoice::Named(model)) => model.into(),
+                _ => OnceLock::new(),
+            },
             kvm_trial: Arc::default(),
             policy,
             warm_processes: WarmPool::new(MAX_WARM_PROCESSES, spares),
@@ -104,7 +111,7 @@ impl QemuDriver {
             kernel_snapshots: KernelSnapshots::default(),
             inherited: Default::default(),
         });
-        if let Some(model) = cpu_model.filter(|_| shared.platform().has_kvm())
+        if let Some(model) = shared.cpu_model().filter(|_| shared.platform().has_kvm())
             && let Some(refusal) = shared.installed.refusal_of(model)?
         {
             anyhow::bail!(
@@ -113,6 +120,40 @@ impl QemuDriver {
         }
         RUNTIME.spawn(watch_for_upgrades(Arc::downgrade(&shared)));
         Ok(Self(shared))
+    }
+
+    /// Has guests under KVM boot on the fleet's processor, unless another was chosen. A host that can run none
+    /// of the fleet's models adds one for its own kind. Call this before any guest starts.
+    pub async fn take_processor_from(&self, fleet: &FleetMember) -> Result<(), FleetError> {
+        let shared = &self.0;
+        if !shared.platform().has_kvm() || shared.cpu_choice == Some(CpuChoice::Host) {
+            return Ok(());
+        }
+        let choose = async |models: Vec<String>| {
+            if let Some(named) = shared.cpu_model() {
+                return models.is_empty().then(|| named.as_str().into());
+            }
+            let installed = shared.installed.clone();
+            let choose = move || {
+                installed.first_runnable(&models)?.map_or_else(|| installed.own_model(), Ok)
+            };
+            let chosen = tokio::task::spawn_blocking(choose).await.expect("a panic ends the host");
+            let warn = |error: &_| tracing::warn!(%error, "cannot name this host's processor, so guests get it as it is");
+            chosen.inspect_err(warn).ok().map(|it| it.as_str().into())
+        };
+        let chosen =
+            fleet.choose_cpu_model(shared.cpu_choice == Some(CpuChoice::Fleet), choose).await?;
+        let model =
+            chosen.and_then(|it| it.parse().ok()).map(|it| *shared.cpu_model.get_or_init(|| it));
+        let model = model.or(shared.cpu_model()).map_or("host", CpuModel::as_str);
+        tracing::info!(model, "guests under KVM boot on this processor");
+        Ok(())
+    }
+
+    /// Which of a fleet's `models` this host would take, by its place in the list. This blocks.
+    pub fn choice_among(&self, models: &[String]) -> std::io::Result<Option<usize>> {
+        let chosen = self.0.installed.first_runnable(models)?;
+        Ok(chosen.and_then(|chosen| models.iter().position(|it| it == chosen.as_str())))
     }
 
     /// Serves the guests that the last binary has passed on, until their machines' owners take them.
@@ -210,13 +251,17 @@ impl Driver for QemuDriver {
 }
 
 impl Shared {
+    fn cpu_model(&self) -> Option<CpuModel> {
+        self.cpu_model.get().copied()
+    }
+
     /// Until its first boot has tried KVM, a host that may have it is taken to have it.
     fn platform(&self) -> Platform {
         let has_kvm = match self.accel {
             Accel::Auto => self.installed.may_have_kvm && !self.kvm_trial.has_failed(),
             accel => !accel.may_emulate(),
         };
-        self.installed.platform(has_kvm, self.cpu_model)
+        self.installed.platform(has_kvm, self.cpu_model())
     }
 
     /// Refuses memory whose processor this host cannot give it. That need not be the one that it boots with.
@@ -227,7 +272,7 @@ impl Shared {
         {
             return Err(GuestError::CannotResume(conflict.to_string()));
         }
-        let Some(other) = model.filter(|_| model != self.cpu_model) else { return Ok(()) };
+        let Some(other) = model.filter(|_| model != self.cpu_model()) else { return Ok(()) };
         let asked = tokio::task::spawn_blocking(move || installed.refusal_of(other)).await;
         let refusal = asked.map_err(GuestError::unavailable)?.map_err(GuestError::unavailable)?;
         refusal.map_or(Ok(()), |why| Err(GuestError::CannotResume(why)))
@@ -250,7 +295,7 @@ impl Shared {
     async fn boot(self: &Arc<Self>, mut launch: Launch) -> Result<Vm, GuestError> {
         let under_kvm = self.boots_under_kvm(&launch).await?;
         let boot = Boot::read(&*launch.disk).await?;
-        let model = self.cpu_model.filter(|_| under_kvm);
+        let model = self.cpu_model().filter(|_| under_kvm);
         let platform = self.installed.platform(under_kvm, model);
         let mut hardware = Hardware::new(under_kvm);
         hardware.cpu_model = model.map(|it| it.as_str().into());
@@ -362,10 +407,10 @@ impl Shared {
                     "it was saved with nested virtualization".into(),
                 ));
             }
-            let lacks_model = self.cpu_model.is_some() && saved.cpu_model()? != self.cpu_model;
+            let lacks_model = self.cpu_model().is_some() && saved.cpu_model()? != self.cpu_model();
             if is_images && lacks_model {
                 return Err(GuestError::CannotResume(
-                    "it was not saved on this host's --cpu-model".into(),
+                    "it was not saved on the processor that this host's guests boot on".into(),
                 ));
             }
         } else if is_images && self.boots_under_kvm(launch).await? {

@@ -33,7 +33,7 @@ mod warm_pool;
 mod warm_up;
 
 pub use self::boot::{BOOT_AREA_MIB, Boot};
-pub use self::cpu_model::CpuModel;
+pub use self::cpu_model::{CpuChoice, CpuModel};
 pub use self::driver::QemuDriver;
 pub use self::jail::{enter_tool_jail, jailed, main_if_jailer, run_e2fsprogs};
 pub use self::limits::{Limits, Rates};

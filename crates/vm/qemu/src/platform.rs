@@ -10,7 +10,7 @@ use roost_types::Platform;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::cpu_model::{CpuModel, Refusals};
+use crate::cpu_model::{CpuModel, Refusals, names_for_own_processor};
 use crate::limits::Limits;
 use crate::sys::timestamp_counter;
 
@@ -149,6 +149,30 @@ impl Installed {
     /// Why KVM cannot run `model` here, if that is so. This blocks the first time.
     pub fn refusal_of(&self, model: CpuModel) -> std::io::Result<Option<String>> {
         self.refusals.of(model, &self.program, self.version())
+    }
+
+    /// The first of a fleet's `models` that KVM can run here. This blocks.
+    pub fn first_runnable(&self, models: &[String]) -> std::io::Result<Option<CpuModel>> {
+        self.first_of(models.iter().filter_map(|it| it.parse().ok()))
+    }
+
+    /// A model that has this processor's features. This blocks.
+    pub fn own_model(&self) -> std::io::Result<CpuModel> {
+        let model = self.first_of(names_for_own_processor(&self.program)?)?;
+        model.ok_or_else(|| std::io::Error::other("KVM refuses the model that is closest to it"))
+    }
+
+    fn first_of(
+        &self,
+        models: impl IntoIterator<Item = CpuModel>,
+    ) -> std::io::Result<Option<CpuModel>> {
+        for model in models {
+            match self.refusal_of(model)? {
+                Some(refusal) => tracing::warn!("{refusal}"),
+                None => return Ok(Some(model)),
+            }
+        }
+        Ok(None)
     }
 
     /// What a guest that boots here runs on. Its `model` counts only under KVM.

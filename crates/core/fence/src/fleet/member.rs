@@ -83,6 +83,38 @@ impl FleetMember {
         refusal.expect("the sender is in `self`, and has sent a refusal")
     }
 
+    /// The processor that `choose` takes from the fleet's list, or else names itself, which adds it to the
+    /// list. None if the fleet has no list, unless this `may_begin` one. It waits while the bucket is away.
+    pub async fn choose_cpu_model(
+        &self,
+        may_begin: bool,
+        choose: impl AsyncFn(Vec<String>) -> Option<String>,
+    ) -> Result<Option<String>, FleetError> {
+        let (mut seen, mut failures) = (Ok(self.last_seen.lock().clone()), 0);
+        loop {
+            let attempt = async {
+                let (mut record, etag) = seen?;
+                // A host of format 6 would drop the list as it wrote the record.
+                if may_begin && record.format >= FleetFormat::V7 {
+                    record.cpu_models.get_or_insert_default();
+                }
+                let Some(models) = &mut record.cpu_models else { return Ok(None) };
+                let chosen = choose(models.clone()).await;
+                if let Some(new) = chosen.as_ref().filter(|it| !models.contains(it)) {
+                    models.push(new.clone());
+                    *self.last_seen.lock() = self.fence.write_fleet(record, Some(etag)).await?;
+                }
+                Ok::<_, FleetError>(chosen)
+            };
+            match attempt.await {
+                // Another host may have named one meanwhile, which then comes first.
+                Err(error) if error.is_transient() => self.fence.back_off(failures).await,
+                outcome => return outcome,
+            }
+            (seen, failures) = (self.read(Class::Waiting).await, failures + 1);
+        }
+    }
+
     async fn confirm(&self) -> Result<(), FleetError> {
         let mut failures = 0;
         loop {

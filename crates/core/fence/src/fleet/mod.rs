@@ -34,6 +34,10 @@ pub struct FleetRecord {
     /// Fingerprints of the cluster keys of the host that started last: the key that it sends with,
     /// and then the others that it accepts. There are none until a first host has started.
     pub keys: Vec<String>,
+    /// The processors that guests under KVM boot on, as `--cpu-model` takes them. A host uses the first
+    /// that it can run. A fleet that was founded before format 7 has no such list, unless it has asked for one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_models: Option<Vec<String>>,
 }
 
 /// Why a process may not use a prefix. Each message says what to do.
@@ -195,7 +199,8 @@ impl Fence {
     fn new_fleet(&self) -> FleetRecord {
         let id = format!("{:016x}{:016x}", self.env.random(), self.env.random());
         let format = self.env.formats().max();
-        FleetRecord { version: VERSION, id, format, raising: false, revision: 0, keys: Vec::new() }
+        let (keys, cpu_models) = (Vec::new(), (format >= FleetFormat::V7).then(Vec::new));
+        FleetRecord { version: VERSION, id, format, raising: false, revision: 0, keys, cpu_models }
     }
 
     /// The record of a fleet whose format this process can use, or None if the prefix is empty.

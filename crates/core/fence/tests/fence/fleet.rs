@@ -299,3 +299,42 @@ async fn the_flat_lease_of_an_older_build_is_found_whatever_its_id() {
         assert!(!lease_keys(&store).await.contains(&key));
     }
 }
+
+/// Has a host that can run only the models with the first letter of its `own` choose one, or else name that.
+async fn choose_model(member: &FleetMember, may_begin: bool, own: &str) -> Option<String> {
+    let choose = async |models: Vec<String>| {
+        models.into_iter().find(|it| it[..1] == own[..1]).or(Some(own.into()))
+    };
+    member.choose_cpu_model(may_begin, choose).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn hosts_that_found_a_fleet_together_name_one_processor_for_each_kind() {
+    for seed in 0..50 {
+        let store = MemoryBackend::default();
+        let start = async |(number, own)| {
+            let (_, fence) = process(&store, 3 * seed + number, FleetFormat::V7);
+            choose_model(&join(&fence, "").await.unwrap(), false, own).await.unwrap()
+        };
+        let chosen = futures::future::join_all((0..).zip(["a1", "a2", "b1"]).map(start)).await;
+        let fence = process(&store, seed, FleetFormat::V7).1;
+        let mut models =
+            fence.read_fleet(Class::Waiting).await.unwrap().unwrap().cpu_models.unwrap();
+        models.sort();
+        assert_eq!((&chosen[0], &models[..]), (&chosen[1], &chosen[1..]), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_fleet_names_a_processor_only_when_asked_to_and_once_it_has_format_7() {
+    let store = MemoryBackend::default();
+    join(&process(&store, 0, FleetFormat::V6).1, "").await.unwrap();
+    let (_, fence) = process(&store, 1, FleetFormat::V7);
+    let member = join(&fence, "").await.unwrap();
+    assert_eq!(choose_model(&member, true, "a1").await, None);
+    member.raise_format(&[], |_| false).await.unwrap();
+    let member = join(&fence, "").await.unwrap();
+    assert_eq!(choose_model(&member, false, "a1").await, None);
+    assert_eq!(choose_model(&member, true, "a1").await.as_deref(), Some("a1"));
+    assert_eq!(choose_model(&member, false, "a2").await.as_deref(), Some("a1"));
+}

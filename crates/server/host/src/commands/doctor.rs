@@ -2,6 +2,7 @@
 //!
 //! Wherever it can, a check does the very thing that a host does, and not something like it.
 
+mod processor;
 mod zones;
 
 use std::cell::Cell;
@@ -149,6 +150,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             tell("bucket", finding);
             if is_usable {
                 tell("zones", runtime.block_on(zones::check(url, args.bucket_endpoint.as_deref())));
+                let checks = processor::check(url, args.bucket_endpoint.as_deref());
+                tell("processor", runtime.block_on(checks));
             }
         }
         None => tell("bucket", without("--bucket")),

@@ -12,7 +12,7 @@ use crate::process::cluster_key::ClusterKey;
 /// The commands of `roost fleet`. They go to the bucket, and need no host.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Show the fleet's identity and format, and the newest format that each host reads
+    /// Show the fleet's identity, format and processors, and the newest format that each host reads
     Show(Location),
     /// Make ROOST_CLUSTER_KEY the key of a fleet whose hosts have all stopped
     ///
@@ -53,6 +53,11 @@ async fn show(fence: &Fence) -> anyhow::Result<()> {
     let (oldest, newest) = (FleetFormat::OLDEST, FleetFormat::NEWEST);
     println!("fleet   {}", record.id);
     println!("format  {} (this build has {oldest} to {newest})", record.format);
+    match record.cpu_models.as_deref() {
+        None => println!("cpu     each host's own, unless it has --cpu-model"),
+        Some([]) => println!("cpu     none yet: the first host with KVM names it"),
+        Some(models) => models.iter().for_each(|model| println!("cpu     {model}")),
+    }
     for key in &record.keys {
         println!("key     {key}");
     }

@@ -125,13 +125,9 @@ pub struct Args {
     /// How Linux guests are run. Emulation does not isolate them [default: KVM if it works, and otherwise not at all]
     #[arg(long, env = "ROOST_ACCEL")]
     pub(crate) accel: Option<roost_qemu::Accel>,
-    /// The processor that guests under KVM boot on, such as EPYC-Milan-v2 [default: this computer's]
-    // Unset by default. It keeps sleeping machines' memory through a change of kernel, microcode or
-    // hardware; its cost in speed was not measured. It is off because no one model suits every fleet, and
-    // an old one hides the processor's defences from guests. Set it in every fleet that runs under KVM. See
-    // journal/decisions/platforms.md.
+    /// The processor that guests under KVM boot on: `fleet`, `host`, or a model such as EPYC-Milan-v2 [default: the fleet's, if it has one]
     #[arg(long, env = "ROOST_CPU_MODEL", value_name = "MODEL")]
-    pub(crate) cpu_model: Option<roost_qemu::CpuModel>,
+    pub(crate) cpu_model: Option<roost_qemu::CpuChoice>,
     #[command(flatten)]
     pub(crate) guest_rates: roost_qemu::Rates,
     /// Private ranges that machines with outbound network may reach, besides the internet

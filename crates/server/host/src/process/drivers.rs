@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use roost_driver::{
     Driver, Guest, GuestError, Haltable, HostMemory, KeptGuest, Launch, ProbeDriver,
 };
+use roost_fence::fleet::{FleetError, FleetMember};
 use roost_qemu::{ControlGroups, Limits, Policy, QemuDriver};
 use roost_types::{Drivers, Name, Platform};
 
@@ -34,6 +35,11 @@ impl HostDrivers {
             tracing::warn!("this host cannot run Linux guests: {error:#}");
         });
         Ok(Self { probe, linux: linux.ok(), memory: MemoryGauge::new() })
+    }
+
+    pub async fn take_processor_from(&self, fleet: &FleetMember) -> Result<(), FleetError> {
+        let Some(linux) = &self.linux else { return Ok(()) };
+        linux.take_processor_from(fleet).await
     }
 
     pub fn inherit(&self, inheritance: Option<roost_qemu::Inheritance>) {

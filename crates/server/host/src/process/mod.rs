@@ -152,6 +152,10 @@ async fn serve(
         joined = join(&env, &bucket, &args.bucket, &secrets.key, args.restart_step.is_some()) => joined.with_context(unusable)?,
         () = signals.next() => return Ok(None),
     };
+    tokio::select! {
+        taken = drivers.take_processor_from(&fleet) => taken.with_context(unusable)?,
+        () = signals.next() => return Ok(None),
+    }
     let prefix = roost_store::prefix_of(&args.bucket)?;
     tokens.join_fleet(fleet.fleet_id(), &prefix);
     let keys = keys.for_fleet(fleet.fleet_id(), &prefix);

@@ -1,6 +1,8 @@
 //! A machine's whole life under KVM. `scripts/test kvm` runs this, on an emulated computer if this
 //! one has no KVM.
 
+use roost_store::{Backend, Condition, Part};
+
 use super::*;
 
 /// How many processors KVM is running for a host's guests.
@@ -126,4 +128,55 @@ async fn memory_keeps_the_processor_that_it_was_saved_on_whichever_model_its_hos
     // No processor has both of these.
     restart_with("qemu64-v1,+xop,+amx-tile").await;
     assert!(lab.log_tail(0, 100).contains("cannot run the processor qemu64-v1"));
+}
+
+fn fleet_command(lab: &Lab, words: &str) -> tokio::process::Command {
+    let mut command = crate::fleet::tool(lab, words, &lab.spec().cluster_key);
+    command.env("PATH", std::env::var_os("PATH").unwrap());
+    command
+}
+#[tokio::test]
+async fn a_new_fleet_names_its_processor_and_a_host_that_cannot_run_that_adds_its_own() {
+    let lab = Lab::with_flags(1, &["--accel=kvm"]).await;
+    let models = async || {
+        let shown = succeeds(&mut fleet_command(&lab, "fleet show")).await;
+        Vec::from_iter(shown.lines().filter_map(|it| it.strip_prefix("cpu     ")).map(String::from))
+    };
+    let [model] = &models().await[..] else { panic!("the fleet has one") };
+    println!("the fleet's model is {model}");
+    let advice = fleet_command(&lab, "doctor").output().await.unwrap().stdout;
+    assert!(String::from_utf8_lossy(&advice).contains(&format!("the fleet's, {model}")));
+    import_small_image(&lab, "--accel kvm").await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "echo kept >/dev/shm/file").await;
+    let name = model.split(',').next().unwrap();
+    let arguments =
+        |pid| std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    assert!(
+        qemus(&lab, 0).into_iter().any(|pid| arguments(pid).contains(&format!("-cpu\0{name},")))
+    );
+    assert_eq!(lab.client(0).machine("vole").await.unwrap().epoch, 1, "its image was not used");
+    lab.terminate(0, std::time::Duration::from_secs(60)).await.unwrap();
+
+    // No processor has both of these. And with other flags, this one looks as it would after new microcode.
+    let foreign = "qemu64-v1,+xop,+amx-tile";
+    let record = lab.store.get("fleet.json", Part::Whole).await.unwrap().bytes;
+    let mut record: Value = serde_json::from_slice(&record).unwrap();
+    record.as_object_mut().unwrap().remove("checksum");
+    record["cpu_models"] = json!([foreign]);
+    lab.store.put("fleet.json", vec![record.to_string().into()], Condition::None).await.unwrap();
+    let changed = lab.dir().join("cpuinfo");
+    let flags =
+        std::fs::read_to_string("/proc/cpuinfo").unwrap().replace(" svm ", " svm md_clear ");
+    std::fs::write(&changed, flags).unwrap();
+    let script = "mount --bind \"$0\" /proc/cpuinfo && exec \"$@\"";
+    let mut host = HostSpec::default();
+    host.process.prefix = ["unshare", "--mount", "sh", "-c", script, changed.to_str().unwrap()]
+        .map(String::from)
+        .into();
+    host.process.args = vec!["--accel=kvm".into()];
+    let client = lab.client(lab.add_host(host).await.unwrap());
+    assert_eq!(models().await, [foreign, model]);
+    retried(async || client.wake("vole").await).await;
+    assert_eq!(lab.sh("vole", "cat /dev/shm/file").await, "kept");
 }

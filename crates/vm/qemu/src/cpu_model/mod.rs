@@ -3,20 +3,47 @@
 //! A guest that is given the host's own processor sees every change of kernel or microcode, and its saved
 //! memory is then of no use. One that is given a versioned model sees the same on every host that can run it.
 
+mod naming;
+
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub use self::naming::names_for_own_processor;
 
 /// Nesting and performance counters would each let a guest reach much more of KVM's code.
 pub const CONFINED: &str = "vmx=off,svm=off,pmu=off";
 const COUNTER: &str = "tsc-frequency=";
 /// QEMU says one of these of a model that it will never run here.
 const REFUSALS: [&str; 4] = ["doesn't support", "unable to find CPU model", "not found", "TSC"];
+
+/// What `--cpu-model` asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CpuChoice {
+    /// The fleet's model. This is the default, but only asking for it makes an older fleet name one.
+    Fleet,
+    /// The host's own processor, with whatever features it has just now.
+    Host,
+    /// This model, whatever the fleet has. It also becomes that of a fleet which has yet to name one.
+    Named(CpuModel),
+}
+
+impl std::str::FromStr for CpuChoice {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        match text {
+            "fleet" => Ok(Self::Fleet),
+            "host" => Ok(Self::Host),
+            model => model.parse().map(Self::Named),
+        }
+    }
+}
 
 /// A model as QEMU's `-cpu` takes it: a name with a version, and perhaps some features.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,17 +138,7 @@ impl Refusals {
         if let Some(known) = self.0.lock().get(&(model, version)) {
             return Ok(known.clone());
         }
-        let mut command = Command::new(qemu);
-        command.args(
-            "-S -nodefaults -no-user-config -display none -machine microvm -accel kvm".split(' '),
-        );
-        command.args(["-monitor", "stdio", "-cpu", &model.argument()]).env_clear();
-        let mut child =
-            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
-        // This fails if QEMU has refused already.
-        let mut monitor = child.stdin.take().expect("it is piped");
-        let _ = monitor.write_all(b"quit\n");
-        let output = child.wait_with_output()?;
+        let output = ask_qemu(qemu, &["-monitor", "stdio", "-cpu", &model.argument()], "quit\n")?;
         let complaint =
             Vec::from_iter(String::from_utf8_lossy(&output.stderr).lines().take(8)).join(" | ");
         if !output.status.success() && !REFUSALS.iter().any(|it| complaint.contains(it)) {
@@ -134,6 +151,19 @@ impl Refusals {
             .then(|| format!("this host cannot run the processor {}: {complaint}", model.0));
         Ok(self.0.lock().entry((model, version)).or_insert(refusal).clone())
     }
+}
+
+/// Gives a few kilobytes of `input` to a QEMU under KVM that runs no guest, and waits for its end.
+fn ask_qemu(qemu: &Path, arguments: &[&str], input: &str) -> io::Result<Output> {
+    let idle = "-S -nodefaults -no-user-config -display none -machine microvm -accel kvm";
+    let mut command = Command::new(qemu);
+    command.args(idle.split(' ')).args(arguments).env_clear();
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    // This fails if QEMU has refused already.
+    let mut monitor = child.stdin.take().expect("it is piped");
+    let _ = monitor.write_all(input.as_bytes());
+    child.wait_with_output()
 }
 
 #[cfg(test)]
