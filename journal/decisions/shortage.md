@@ -38,6 +38,12 @@ Growth is stopped first, which takes no time, and room is made afterwards.
 | Hold up the guest's page faults | A write to a page that is in the kernel's cache makes a private copy without asking the host. Not built. |
 | Save the last size in the machine's record | A host that lacks it only lets the machine grow and halts it again, so that is no reason for a field. |
 
+## What the tests corrected
+
+- The first run with a real limit, of 2 GiB, ended in the kernel's kill **as the halted guest was saved**. A step of staging was at least 64 MiB, which was about all that was left.
+  Every step of a sleep, a move or a flush now takes at most a quarter of what is available.
+- In the simulator, a host took back the machine that it had just released, since the room which that left made it the first choice again. A host now offers no more room while a machine gives way.
+
 ## What it does not cover
 
 A probe cannot be halted, and nor can another program. For those the host moves machines or puts them to sleep, which may be too slow.

@@ -295,11 +295,11 @@ fn a_drain_waits_for_a_process_that_cannot_be_paused_and_moves_it_with_its_memor
         names.extend(populate(world, "m", 5, 0).await);
         let (name, (owner, _)) = (&names[0], owner_and_others(world, &names[0]));
         let hung = world.trouble(Trouble::Guest);
-        guest.keep_busy(seconds(600));
+        guest.keep_busy(seconds(630));
         world.drain(&owner, true).await;
-        world.pass_ms(590_000).await;
+        world.pass_ms(600_000).await;
         assert_eq!(Vec::from_iter(names.iter().filter(|it| is_on(world, it, &owner))), [name]);
-        assert!(world.until(seconds(30), || !is_on(world, name, &owner)).await);
+        assert!(world.until(seconds(60), || !is_on(world, name, &owner)).await);
         drop(hung);
         count(world, name).await.expect("it has moved");
         assert_eq!(world.oracle().counted("boots"), 6);

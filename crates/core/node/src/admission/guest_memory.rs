@@ -38,6 +38,8 @@ struct State {
     spare_mib: u32,
     /// The machines that were put to sleep for lack of memory, each with its epoch and its size then.
     shed: BTreeMap<Name, (Epoch, u64)>,
+    /// It is shared while a machine is giving way.
+    shedding: Arc<()>,
 }
 
 struct Kept {
@@ -94,6 +96,12 @@ impl GuestMemory {
             .insert(key, Kept { guest: guest.clone(), history, crowded_out: crowded_out.clone() });
         self.evict(&mut state, 0);
         PausedGuest { guest, memory: self.clone(), key, crowded_out }
+    }
+
+    /// Until this is dropped, the host offers no more room than it does now. The room that a machine leaves
+    /// as it moves would otherwise make this host the first choice to take it back.
+    pub fn begin_shedding(&self) -> Arc<()> {
+        self.state.lock().shedding.clone()
     }
 
     /// Notes that a machine whose guest has so many `bytes` is being put to sleep for lack of memory.
@@ -165,7 +173,8 @@ impl GuestMemory {
         };
         // It rises only with a reserve more, so that a host near a power of two does not gossip at
         // every reading.
-        let spare_mib = state.spare_mib.clamp(spare_mib(3), spare_mib(2));
+        let least = if Arc::strong_count(&state.shedding) > 1 { 0 } else { spare_mib(3) };
+        let spare_mib = state.spare_mib.clamp(least, spare_mib(2));
         std::mem::replace(&mut state.spare_mib, spare_mib) != spare_mib
     }
 

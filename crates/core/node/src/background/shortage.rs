@@ -18,6 +18,7 @@ use crate::tuning::admission::MEMORY_SAMPLE_INTERVAL;
 pub async fn shed_when_short(local: Arc<LocalIncarnation>) {
     while !local.machines.is_leaving() {
         if is_short(&local) {
+            let _shedding = local.machines.guest_memory().begin_shedding();
             // The next readings show who is growing.
             local.env.sleep(MEMORY_SAMPLE_INTERVAL).await;
             shed_one(&local).await;

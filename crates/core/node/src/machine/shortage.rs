@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use roost_types::tuning::TICK;
-use roost_types::{Epoch, Name, Result, Settings};
+use roost_types::{Epoch, Name, PAGE_BYTES, Result, Settings};
 
 use super::phase::{Phase, WakeFor};
 use super::table::Machines;
 use crate::admission::{Growth, GuestMemory};
+use crate::tuning::uploads::MIN_LAST_COPY_PAGES;
 
 /// A running machine, as a host that is short of memory sees it.
 pub(crate) struct Sheddable {
@@ -58,6 +59,13 @@ impl Machines {
         let mut running = Vec::from_iter(running.into_iter().filter_map(describe));
         running.sort_by_key(|it| std::cmp::Reverse((it.is_halted, it.resident_bytes)));
         running
+    }
+
+    /// How many of a guest's pages may be copied for an upload at once. Each is held again in its pack and in the
+    /// cache, and other guests need room meanwhile.
+    pub(super) fn pages_that_fit(&self) -> usize {
+        let bytes = self.host.parts.driver.memory().map_or(u64::MAX, |it| it.available_bytes);
+        (bytes as usize / PAGE_BYTES / 4).max(MIN_LAST_COPY_PAGES)
     }
 
     /// Makes room for a guest that is about to start, or refuses it.

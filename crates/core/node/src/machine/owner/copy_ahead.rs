@@ -37,7 +37,8 @@ impl Owner<'_> {
     /// Queues a round, unless the guest has little left to upload. Returns whether it did.
     async fn copy_round(&self, gate: &RequestGate, copy: &CopyAhead) -> Result<bool, GuestError> {
         let (machines, memory) = (&self.context.machines, &self.spaces.memory);
-        let little = machines.last_copy_pages();
+        let step = machines.pages_that_fit().min(MEMORY_STEP_PAGES);
+        let little = machines.last_copy_pages().min(machines.pages_that_fit());
         if copy.rounds.lock().is_enough(machines.env.now()) {
             return Ok(false);
         }
@@ -46,12 +47,12 @@ impl Owner<'_> {
             return Ok(false);
         }
         // A driver may copy nothing if no more than it is asked for has changed.
-        let mut pages = MEMORY_STEP_PAGES;
-        while pages >= little && memory.unsaved_weight() < MEMORY_STEP_PAGES {
+        let mut pages = step;
+        while pages >= little && memory.unsaved_weight() < step {
             gate.guest.copy_ahead(pages).await?;
             pages /= 2;
         }
-        let (round, is_all) = (memory.freeze(), memory.unsaved_weight() < MEMORY_STEP_PAGES);
+        let (round, is_all) = (memory.freeze(), memory.unsaved_weight() < step);
         copy.rounds.lock().note_queued(&round.unsaved(), is_all, machines.env.now());
         self.log_writer.stage(round, false);
         Ok(true)

@@ -202,6 +202,7 @@ impl Owner<'_> {
     /// only returns that many to be staged.
     async fn flush_memory(&mut self, save: Save, max_pages: usize) -> Result<Contents, Uncaptured> {
         let (env, memory) = (self.env.clone(), self.spaces.memory.clone());
+        let max_pages = max_pages.min(self.context.machines.pages_that_fit());
         let outcome = match self.copy_ahead(&save, max_pages).await {
             Ok(true) => {
                 self.mark_if_busy().await;

@@ -5,12 +5,11 @@
 //! staged, as many at a time as do fit, while the guest runs on.
 
 use roost_driver::GuestError;
-use roost_types::PAGE_BYTES;
 
 use super::Owner;
 use super::capture::{Save, Uncaptured};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
-use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, SYNC_CHECK_INTERVAL};
+use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, SYNC_CHECK_INTERVAL};
 
 impl Owner<'_> {
     /// Returns once a capture would fit, or the guest has shown that it changes memory too fast.
@@ -36,11 +35,9 @@ impl Owner<'_> {
         self.step(phase, staging).await?
     }
 
-    /// How many pages a capture may copy, unless the guest's whole memory would fit. Half of what
-    /// is available is left for the other guests.
+    /// How many pages a capture may copy, unless the guest's whole memory would fit.
     fn pages_that_fit(&self) -> Option<usize> {
-        let available = self.context.machines.host.parts.driver.memory()?.available_bytes;
-        let pages = (available as usize / PAGE_BYTES / 2).max(MEMORY_STEP_PAGES);
+        let pages = self.context.machines.pages_that_fit();
         ((pages as u64) < self.spaces.memory.pages()).then_some(pages)
     }
 

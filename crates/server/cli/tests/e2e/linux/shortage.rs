@@ -41,6 +41,14 @@ impl Group {
         host
     }
 
+    /// What it has that the kernel cannot take back.
+    fn used_mib(&self) -> u64 {
+        let stat = fs::read_to_string(self.0.join("memory.stat")).unwrap();
+        let counts = stat.lines().filter_map(|line| line.split_once(' '));
+        let used = counts.filter(|(name, _)| ["anon", "shmem", "kernel"].contains(name));
+        used.map(|(_, bytes)| bytes.parse::<u64>().unwrap()).sum::<u64>() >> 20
+    }
+
     fn has_killed(&self) -> bool {
         !fs::read_to_string(self.0.join("memory.events")).unwrap().contains("oom_kill 0\n")
     }
@@ -109,14 +117,20 @@ async fn a_guest_that_grows_past_its_hosts_memory_is_put_to_sleep_and_its_neighb
     let accel = std::env::var("ROOST_TEST_ACCEL").unwrap_or("tcg".into());
     let (group, lab) = (Group::new(), Lab::start(0).await);
     import_small_image(&lab, &format!("--accel {accel}")).await;
+    let limit = |mib: u64| fs::write(group.0.join("memory.max"), format!("{mib}M")).unwrap();
+    let roomy_mib = u64::from(LIMIT_MIB) + 600;
+    limit(roomy_mib);
     let client = lab.client(lab.add_host(group.host(&accel)).await.unwrap());
     for name in ["neighbour", "grower"] {
-        lab.create_linux(name, "--memory-mib 1024").await;
+        lab.create_linux(name, "--memory-mib 768").await;
         retried(async || client.wake(name).await).await;
         lab.sh(name, &format!("echo {name} >/dev/shm/name")).await;
     }
-    lab.sh("neighbour", "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=180").await;
-    let grow = "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=450 && echo grown >/dev/shm/name";
+    lab.sh("neighbour", "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=250").await;
+    // The grower has 100 MiB before the reserve, and wants 300 that do not compress.
+    let used_mib = group.used_mib();
+    limit(used_mib + used_mib / 15 + 100);
+    let grow = "dd if=/dev/urandom of=/dev/shm/noise bs=1M count=300 && echo grown >/dev/shm/name";
     succeeds(lab.cli("exec grower --detach -- sh -c").arg(grow)).await;
     while lab.total_so_far("roost_machines_shed_total").await == 0.0 {
         assert!(!group.has_killed(), "the kernel has killed a guest");
@@ -129,7 +143,7 @@ async fn a_guest_that_grows_past_its_hosts_memory_is_put_to_sleep_and_its_neighb
     assert_eq!(lab.sh("neighbour", "cat /dev/shm/name").await, "neighbour");
 
     // Once there is room, its program goes on from where it was.
-    fs::write(group.0.join("memory.max"), format!("{}M", LIMIT_MIB + 600)).unwrap();
+    limit(roomy_mib + 100);
     retried(async || client.wake("grower").await).await;
     while lab.sh("grower", "cat /dev/shm/name").await != "grown" {
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
