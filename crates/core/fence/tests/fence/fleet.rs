@@ -305,7 +305,7 @@ async fn choose_model(member: &FleetMember, may_begin: bool, own: &str) -> Optio
     let choose = async |models: Vec<String>| {
         models.into_iter().find(|it| it[..1] == own[..1]).or(Some(own.into()))
     };
-    member.choose_cpu_model(may_begin, choose).await.unwrap()
+    member.choose_cpu_model(may_begin, choose).await.expect("the bucket is well")
 }
 
 #[tokio::test(start_paused = true)]
@@ -328,7 +328,7 @@ async fn hosts_that_found_a_fleet_together_name_one_processor_for_each_kind() {
 #[tokio::test(start_paused = true)]
 async fn an_older_fleet_names_a_processor_only_when_asked_to_and_once_it_has_format_7() {
     let store = MemoryBackend::default();
-    join(&process(&store, 0, FleetFormat::V6).1, "").await.unwrap();
+    join(&process(&store, 0, OLD).1, "").await.unwrap();
     let (_, fence) = process(&store, 1, FleetFormat::V7);
     let member = join(&fence, "").await.unwrap();
     assert_eq!(choose_model(&member, true, "a1").await, None);
