@@ -34,4 +34,7 @@ a named model that is close to the host's processor, with features added to matc
 ## What was tested
 
 `linux::kvm::a_new_fleet_names_its_processor_and_a_host_that_cannot_run_that_adds_its_own` ran on the emulated computer, where a changed `/proc/cpuinfo` stands in for new microcode.
+Naming a model broke the first guest with two processors there: QEMU adds `cmp-legacy` for those, and `enforce` then refuses a host that lacks it. So only
+the trial of a model, and guests with one processor, now have `enforce`.
+
 No real processor has been named. If KVM refuses the full description, the host tries the model with no added features, and then warns and gives guests its own processor.

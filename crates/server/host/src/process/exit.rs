@@ -1,5 +1,6 @@
 //! The order in which a host gives up its clients, its machines and its lease.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
@@ -19,7 +20,7 @@ pub struct Exit<'a> {
     pub node: &'a Node,
     pub api: &'a Api,
     pub dispatcher: &'a Dispatcher,
-    pub policy: &'a Policy,
+    pub policy: Arc<Policy>,
     pub signals: Signals,
     pub linger: Duration,
     /// Has the listener take no more requests.
@@ -40,7 +41,7 @@ impl Exit<'_> {
         let due = env.now().min(began + self.linger);
         self.stop_serving(due).await;
         tokio::select! {
-            () = let_guests_uploads_finish(env, self.policy, due + FINISH_REQUESTS_FOR) => {}
+            () = let_guests_uploads_finish(env, &self.policy, due + FINISH_REQUESTS_FOR) => {}
             () = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN) => {}
         }
         self.node.finish_deliveries().await;
@@ -65,7 +66,7 @@ impl Exit<'_> {
             self.dispatcher.late_requests.take();
             let _ = env.timeout(HEAD_START_FOR_STREAMS, self.closing.finish_connections()).await;
             let_finish(self.dispatcher, self.closing.finish_connections(), due).await;
-            let_guests_uploads_finish(env, self.policy, due + FINISH_REQUESTS_FOR).await;
+            let_guests_uploads_finish(env, &self.policy, due + FINISH_REQUESTS_FOR).await;
             close_after_late_clients(self.dispatcher, &self.closing, self.serving.clone()).await;
             node.write_last_usage().await;
             node.promise_to_restart().await;
@@ -77,7 +78,7 @@ impl Exit<'_> {
         let outcome = self.give_up_machines().await;
         // The machines have no owner meanwhile, so uploads that have only just been ended get little time.
         let until = (due + FINISH_REQUESTS_FOR).min(env.now() + ORPHAN_GRACE);
-        let_guests_uploads_finish(env, self.policy, until).await;
+        let_guests_uploads_finish(env, &self.policy, until).await;
         // This seldom has anything left to write, while the machines wait for an owner.
         node.write_last_usage().await;
         node.hand_deliveries_over().await;

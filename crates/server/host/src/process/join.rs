@@ -8,22 +8,26 @@ use roost_types::Env;
 use roost_types::tuning::RETRY_INTERVAL;
 
 use super::cluster_key::ClusterKey;
+use super::drivers::HostDrivers;
 use crate::tuning::BUCKET_STARTUP_TIMEOUT;
 
-/// Joins the fleet, waiting for a bucket that is only just starting. Also gives the keys that it
-/// joined with.
+/// Joins the fleet, waiting for a bucket that is only just starting, and takes its processor for
+/// the guests. Also gives the keys that it joined with.
 pub async fn join<'a>(
     env: &Env,
     bucket: &Bucket,
     url: &str,
     key: &'a ClusterKey,
+    drivers: &HostDrivers,
     is_store_tested: bool,
 ) -> anyhow::Result<(FleetMember, &'a Keys)> {
     let give_up = env.now() + BUCKET_STARTUP_TIMEOUT;
     let mut has_warned = false;
     loop {
         let error = match try_join(env, bucket, url, key, is_store_tested).await {
-            Ok(joined) => return Ok(joined),
+            Ok(joined) => {
+                return Ok(drivers.take_processor_from(&joined.0).await.map(|()| joined)?);
+            }
             Err(error) => error,
         };
         let is_away = matches!(error.downcast_ref(), Some(ConditionsError::Unavailable(_)));

@@ -149,13 +149,9 @@ async fn serve(
 
     let unusable = || format!("cannot use {}", args.bucket);
     let (fleet, keys) = tokio::select! {
-        joined = join(&env, &bucket, &args.bucket, &secrets.key, args.restart_step.is_some()) => joined.with_context(unusable)?,
+        joined = join(&env, &bucket, &args.bucket, &secrets.key, &drivers, args.restart_step.is_some()) => joined.with_context(unusable)?,
         () = signals.next() => return Ok(None),
     };
-    tokio::select! {
-        taken = drivers.take_processor_from(&fleet) => taken.with_context(unusable)?,
-        () = signals.next() => return Ok(None),
-    }
     let prefix = roost_store::prefix_of(&args.bucket)?;
     tokens.join_fleet(fleet.fleet_id(), &prefix);
     let keys = keys.for_fleet(fleet.fleet_id(), &prefix);
@@ -197,17 +193,8 @@ async fn serve(
     };
     supervisor::extend_stop_timeout(&env);
     api.leave();
-    let (linger, dispatcher) = (Duration::from_secs(args.linger_s), &*dispatcher);
-    let exit = Exit {
-        node: &node,
-        api: &api,
-        dispatcher,
-        policy: &policy,
-        signals,
-        linger,
-        closing,
-        serving,
-    };
+    let (linger, dispatcher, node) = (Duration::from_secs(args.linger_s), &*dispatcher, &node);
+    let exit = Exit { node, api: &api, dispatcher, policy, signals, linger, closing, serving };
     let Some(binary) = upgrade else { return Ok(exit.leave().await.map(|()| None)?) };
     Ok(exit.prepare_for(binary).await?)
 }

@@ -108,15 +108,19 @@ impl CpuModel {
         self.0.rsplit(',').find_map(counter_mhz_in)
     }
 
-    /// What follows `-cpu`. Without `enforce`, QEMU would leave out the features that a host lacks. It lets
-    /// a `+` or a `-` beat all that follows, so those are spelt out.
-    pub(crate) fn argument(self) -> String {
+    /// What follows `-cpu`, for a guest with so many `cpus`. QEMU lets a `+` or a `-` beat all that follows,
+    /// so those are spelt out.
+    ///
+    /// Without `enforce`, it would leave out the features that a host lacks. But it gives several processors
+    /// `cmp-legacy` unasked, and would refuse them where the host lacks that. Those rely on [`Refusals`].
+    pub(crate) fn argument(self, cpus: u32) -> String {
+        let enforce = if cpus == 1 { "enforce=on," } else { "" };
         let spell_out = |part: &str| match part.split_at(1) {
             ("+", feature) => format!("{feature}=on,"),
             ("-", feature) => format!("{feature}=off,"),
             _ => format!("{part},"),
         };
-        format!("{}enforce=on,{CONFINED}", String::from_iter(self.0.split(',').map(spell_out)))
+        format!("{}{enforce}{CONFINED}", String::from_iter(self.0.split(',').map(spell_out)))
     }
 }
 
@@ -138,7 +142,7 @@ impl Refusals {
         if let Some(known) = self.0.lock().get(&(model, version)) {
             return Ok(known.clone());
         }
-        let output = ask_qemu(qemu, &["-monitor", "stdio", "-cpu", &model.argument()], "quit\n")?;
+        let output = ask_qemu(qemu, &["-monitor", "stdio", "-cpu", &model.argument(1)], "quit\n")?;
         let complaint =
             Vec::from_iter(String::from_utf8_lossy(&output.stderr).lines().take(8)).join(" | ");
         if !output.status.success() && !REFUSALS.iter().any(|it| complaint.contains(it)) {
@@ -188,6 +192,6 @@ mod tests {
             "EPYC-Milan-v2,+svm,-sse4.2,tsc-frequency=2500000000".parse().unwrap();
         assert_eq!(model.counter_mhz(), Some(2500));
         let spelt = "EPYC-Milan-v2,svm=on,sse4.2=off,tsc-frequency=2500000000,enforce=on,vmx=off,svm=off,pmu=off";
-        assert_eq!(model.argument(), spelt);
+        assert_eq!(model.argument(1), spelt);
     }
 }

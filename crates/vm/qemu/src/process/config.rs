@@ -51,7 +51,7 @@ impl VmConfig {
         let mac = GUEST_MAC.map(|byte| format!("{byte:02x}")).join(":");
         let room_mib = if boot_at_khz.is_some() { 2 * TRANSLATION_MIB } else { TRANSLATION_MIB };
         let model = match self.cpu_model {
-            Some(model) => model.argument(),
+            Some(model) => model.argument(cpus),
             None if self.is_confined => format!("host,{CONFINED}"),
             None => "host".into(),
         };

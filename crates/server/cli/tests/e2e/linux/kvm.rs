@@ -174,7 +174,6 @@ async fn a_new_fleet_names_its_processor_and_a_host_that_cannot_run_that_adds_it
     host.process.prefix = ["unshare", "--mount", "sh", "-c", script, changed.to_str().unwrap()]
         .map(String::from)
         .into();
-    host.process.args = vec!["--accel=kvm".into()];
     let client = lab.client(lab.add_host(host).await.unwrap());
     assert_eq!(models().await, [foreign, model]);
     retried(async || client.wake("vole").await).await;

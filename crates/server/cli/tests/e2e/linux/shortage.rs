@@ -137,7 +137,8 @@ async fn a_guest_that_grows_past_its_hosts_memory_is_put_to_sleep_and_its_neighb
         assert_eq!(lab.sh("neighbour", "cat /dev/shm/name").await, "neighbour");
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
-    assert_eq!(lab.total("roost_guests_halted_total").await, 1.0);
+    let was_halted = async |name| succeeds(lab.cli("logs").arg(name)).await.contains("halted");
+    assert_eq!([was_halted("grower").await, was_halted("neighbour").await], [true, false]);
     let Err(CallError::Refused(answer)) = client.wake("grower").await else { panic!("it woke") };
     assert_eq!((error_status(&answer), answer.error_code()), (503, Some("overloaded")));
     assert_eq!(lab.sh("neighbour", "cat /dev/shm/name").await, "neighbour");
