@@ -1,6 +1,6 @@
 # H1375. One object that the store throttles for ever keeps a restarted fleet unhealthy
 
-**State:** open
+**State:** fixed
 
 **Found by:** trying [the stated limits](../decisions/stated-limits.md).
 
@@ -13,12 +13,19 @@ Its lists got 503, though it gave another machine's status.
 
 `Fence::unless_store_fails_it` passes over an object that keeps failing, but takes `SlowDown` for a busy store. That is what H9b left.
 
-## Why it stays
+## Fix
 
-No fix was tried. A store throttles by prefix, so after a wipe many sound logs look the same for up to a minute. Passing over them would make hosts healthy with short lists.
-The likeliest fix is to pass over an object only once it has been throttled for minutes while all else was read.
+A store throttles by prefix, so after a wipe many sound logs look the same for up to a minute, and passing over them would make hosts healthy with short lists.
+So `SlowDown` stays an error until a host's reads have met it for two minutes. From then on an object is passed over if it is throttled through all the tries of a call. A store that throttles everything fails the listing that names it.
 
-## Known issue
+A clock for each object was tried first. With 199 throttled logs, two hosts were still not ready after 200 s, since each began on the other's shards only when it had given up on its own.
+Reads of the fleet record, as a control, failed too: the limiter had slowed down so far that it shed them.
 
-If the store answers `SlowDown` to every read of one machine's log, and every host is restarted, none becomes healthy until that ends. That is against `damage`.
-`known_bug_one_entry_that_the_store_throttles_for_ever_keeps_hosts_from_becoming_ready` shows it.
+## Test
+
+`objects_that_the_store_throttles_keep_hosts_unready_for_only_a_few_minutes`
+
+## Cost
+
+If the store throttles a machine's log for longer than that, hosts become healthy without it in their lists. A scan adds it once it can be read.
+With 199 of 200 logs throttled, a host that had just become healthy lacked the sound one too, probably because its limiter had shed that read.

@@ -1,6 +1,6 @@
 # W1511. A restarted host's lists can lack a change that it had passed on to another host
 
-**State:** open
+**State:** fixed
 
 **Found by:** fixing [W1373](W1373-restarted-host-lacks-its-own-writes.md).
 
@@ -13,12 +13,18 @@ In the simulator, a fleet is split in two. A host passes a delete on to the owne
 A restarted host checks the index and its predecessor's rows. The row of this machine is another host's, and the peer that was copied has an old one.
 By reading, the same holds for a machine that the host took over and changed while nobody heard it, and for all that it did before an orderly exit that nobody heard.
 
-## Why it stays
+## Fix
 
-Nothing says which machines a host has answered for. To read every log would take a quarter of an hour for 2.4 million. Two fixes exist, and neither was tried.
-The new process could wait until it has caught up with every living host, so that it would list nothing during a partition. Or a host could note each change in the bucket before it answers, at one more write for each.
+The check that precedes a restarted host's first list now also looks up each machine whose intent record is gone or [marked as deleted](../decisions/marked-intent-records.md). That finds every delete, whoever made it.
+It also reads the logs of the machines whose rows come from a host that has its lease and is out of reach, which finds a change of settings. While there is such a host, the check follows an orderly exit too.
 
-## Known issue
+A change can still be missing for the moment that gossip takes after a partition has ended, or until the rescue has reached a machine whose owner died unheard. That is the lag of any host's list, and `own-writes` ends with a restart.
 
-If a host restarts during a partition, or just after one, its lists may lag like any other host's for a change or a delete that it answered before. A call that names the machine is right.
-`known_bug_a_restarted_host_lists_a_machine_that_another_had_just_deleted_for_it` shows it.
+## Tests
+
+`a_restarted_host_lists_what_a_host_that_it_cannot_reach_had_done_for_it` and `a_restarted_host_does_not_list_what_a_lost_host_had_deleted_for_it`
+
+## Cost
+
+The check keeps 8 bytes for each name in the index, and goes through the replica once. A host that restarts in a partition makes one lookup for each machine on the other side, 64 at a time, if it is asked for a list.
+Its lists get 503 until that is done, or until the fleet has removed its old lease.

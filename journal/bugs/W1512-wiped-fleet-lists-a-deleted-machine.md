@@ -1,6 +1,6 @@
 # W1512. A machine that was deleted just before every host was lost is listed for a while
 
-**State:** open
+**State:** fixed
 
 **Found by:** trying K4 of [the stated limits](../decisions/stated-limits.md).
 
@@ -14,14 +14,17 @@ It takes a shard with eight machines, which most have in a fleet of a few thousa
 A fleet that has lost every replica loads its shards' snapshots, and keeps each row whose intent record is still in the index. A delete is answered before that record is removed.
 The row is put right when the rescue reads the machine's log. By reading, a snapshot's labels, settings and epochs can be out of date until then too.
 
-## Why it stays
+## Fix
 
-No fix was built. To read every log before listing it is what snapshots are there to avoid: the fleet reads 3,000 a second.
+A delete [marks the machine's intent record](../decisions/marked-intent-records.md) while it writes the tombstone. A listing shows the mark, and the snapshot's row of such a machine is passed over for a lookup.
 
-A delete could write an intent record for its tombstone before it is answered, as it does afterwards for a machine that has forks. Each delete would take one more write and one more round trip, and would be in doubt if that failed.
-The collectors, those of `4f9b157d` too, remove a machine's two records in either order. One that took the tombstone's first would make the old row look right again. So that fix changes the order of garbage collection, and mends no label.
+If the store fails the mark for 2 s after it has taken the tombstone, the delete is answered without it. Lists may then lag as before, which `own-writes` allows after a restart.
+So may a snapshot's labels and settings, and a delete by a host of `51536816`.
 
-## Known issue
+## Tests
 
-After every host has been lost, lists may show a machine that was deleted in the fleet's last moment, until the rescue has read its log. A call that names the machine gets 404.
-`known_bug_a_machine_that_was_deleted_just_before_a_wipe_is_listed_as_an_orphan` shows it.
+`a_machine_that_was_deleted_just_before_a_wipe_is_not_listed_from_a_snapshot` and `a_machine_whose_delete_failed_after_its_mark_is_listed_and_served_and_can_be_deleted`
+
+## Cost
+
+A delete takes one more write, and no more round trips. `a_host_collects_a_thousand_deletes_a_second_as_they_come` allowed 5.5 calls for each, and now allows 6.5.

@@ -15,7 +15,7 @@ The aim was that 200,000 fresh seeds pass, and 20,000 with `--large`. **It has n
 | `afc938b6` | ordinary, a quarter with projects | 34,000 | 1 |
 | `afc938b6` | `--large` | 3,400 | 0 |
 
-The last two failures are open, as [W1630](../bugs/W1630-deleted-volume-stays-listed.md) and [P1631](../bugs/P1631-racing-forks-refuse-each-other.md).
+The last two failures are [W1630](../bugs/W1630-deleted-volume-stays-listed.md) and [P1631](../bugs/P1631-racing-forks-refuse-each-other.md).
 At that rate, CI's 1,000 fresh seeds fail about one run in 44.
 
 On `9a3e77ea`, both seeds with projects were [S1220](../bugs/S1220-two-deletes-close-a-project-in-use.md). Two large ones were [L1221](../bugs/L1221-repeated-packs-fill-the-link.md) and [P1222](../bugs/P1222-late-copy-of-an-abandoned-pack-stays.md).

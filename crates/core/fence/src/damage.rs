@@ -13,6 +13,7 @@
 //! its log's end, and an import's intent record that tells of an owner which its log lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -29,7 +30,8 @@ use crate::log::{Fenced, Log, Tail};
 use crate::record::{Birth, Machine, Record, Share, State, Tombstone};
 use crate::takeover::may_await_first_owner;
 use crate::tuning::{
-    CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, MAX_WARNINGS, OBJECT_FAILURES, WARN_INTERVAL,
+    CONTROL_READS, FIRST_READ_BYTES, LOGS_AT_ONCE, LONGEST_THROTTLING, MAX_WARNINGS,
+    OBJECT_FAILURES, WARN_INTERVAL,
 };
 use crate::{Fence, FenceError};
 
@@ -39,6 +41,19 @@ const FIRST_REGULAR_MARK: u64 = 16;
 /// When each damaged object was last warned of.
 #[derive(Default)]
 pub(crate) struct Warnings(Mutex<BTreeMap<String, Instant>>);
+
+/// The first and the last time of the present spell of throttled reads.
+#[derive(Default)]
+pub(crate) struct Throttled(Mutex<Option<(Instant, Instant)>>);
+
+impl Throttled {
+    /// Notes a read that was throttled from when it `began`, and says how long the spell has lasted.
+    fn note(&self, began: Instant, now: Instant) -> Duration {
+        let mut spell = self.0.lock();
+        let first = spell.filter(|&(_, last)| began < last + LONGEST_THROTTLING).map(|it| it.0);
+        now - spell.insert((first.unwrap_or(began), now)).0
+    }
+}
 
 impl FenceError {
     /// Whether the bucket has lost or spoilt something, so that trying again will not help.
@@ -66,18 +81,28 @@ impl Fence {
 
     /// Does `reading`, of `what`. Gives None if the store keeps failing that while it serves other
     /// reads, so that one object need not hold up work that has to get through many.
+    ///
+    /// A busy store throttles sound objects too. So that is an error, for the caller to try again, until
+    /// it has gone on for [`LONGEST_THROTTLING`]. The listing that named the object then shows that the store
+    /// serves other reads. More of them would only be shed, by a limiter that the throttling has slowed.
     pub async fn unless_store_fails_it<T, F: Future<Output = Result<T, FenceError>>>(
         &self,
         what: impl std::fmt::Display,
         class: Class,
         reading: impl Fn() -> F,
     ) -> Result<Option<T>, FenceError> {
-        let mut failures = 0;
+        let (began, mut failures) = (self.env.now(), 0);
         loop {
             let error = match reading().await {
                 Err(FenceError::Store(
                     error @ (StoreError::Unknown(_) | StoreError::Unreachable(_)),
                 )) => error,
+                Err(FenceError::Store(error @ StoreError::Busy))
+                    if self.throttled.note(began, self.env.now()) >= LONGEST_THROTTLING =>
+                {
+                    self.warn_of(&what.to_string(), error);
+                    return Ok(None);
+                }
                 outcome => return outcome.map(Some),
             };
             for _ in 0..CONTROL_READS {

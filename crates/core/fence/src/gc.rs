@@ -284,8 +284,11 @@ impl Fence {
                 let _ = let_go.send(parent);
             }
             self.delete_fenced(&unneeded(&tail.objects, birth.position, position, &kept)).await?;
-            self.end_life(&intent.log, birth, position, &tail.objects, &kept).await?;
             collected.done = pinned.is_empty();
+            if !collected.done {
+                self.note_deleted(intent).await?;
+            }
+            self.end_life(&intent.log, birth, position, &tail.objects, &kept).await?;
             if collected.done {
                 let life = birth.position..position;
                 let objects = tail.objects.iter().filter(|object| life.contains(&object.position));

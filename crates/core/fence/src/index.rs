@@ -8,21 +8,32 @@
 //! creation which was cut short from a log which has been lost. That of an imported machine is given
 //! another once the machine has had an owner, which tells a log that has lost all but its birth from
 //! a second import.
+//!
+//! A record outlasts its life until that has been collected, and a row of that life would pass for right
+//! meanwhile. So it is marked `deleted` beside a machine's tombstone, and whenever forks keep it in the
+//! index. The mark only says that the log must be read: a delete can fail after its mark has landed.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 
+use futures::future::Either;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use roost_store::{Class, Condition, Part, StoreError};
+use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Epoch, Kind, LogName, Name, Position};
 
 use crate::log::{Fenced, Tail};
 use crate::record::{Birth, Record, State, Tombstone};
-use crate::tuning::{INDEX_PART_INTENTS, INDEX_PARTS_AT_ONCE};
+use crate::tuning::{INDEX_PART_INTENTS, INDEX_PARTS_AT_ONCE, SWEEP_DELAYS};
 use crate::{Fence, FenceError};
 
-/// The body of the intent record of an imported machine that has had an owner.
+/// What an intent record says. A listing tells these apart by their lengths, and a record only ever
+/// gets a longer one.
+const BORN: &str = "born";
 const OWNED: &str = "owned";
+const DELETED: &str = "deleted";
+const _: () = assert!(BORN.len() < OWNED.len() && OWNED.len() < DELETED.len());
 
 /// Says that something was, or is about to be, born at a position of a log.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +99,16 @@ pub struct IndexListing {
     pub intents: Vec<Intent>,
     /// Those of them that do not say that their birth has landed.
     pub unnoted: BTreeSet<Intent>,
+    /// Those that say that their life has been deleted, or was about to be.
+    pub deleted: BTreeSet<Intent>,
+}
+
+impl IndexListing {
+    /// The last intent record of each log, unless that is marked as deleted.
+    pub fn undeleted(&self) -> impl Iterator<Item = &Intent> {
+        let lasts = self.intents.chunk_by(|a, b| a.log == b.log).filter_map(<[_]>::last);
+        lasts.filter(|last| !self.deleted.contains(last))
+    }
 }
 
 /// What became of a birth.
@@ -124,56 +145,87 @@ impl Fence {
         });
     }
 
-    /// Makes up for a note of birth that was never written, if what was born at `intent` lives.
-    pub async fn note_birth_if_alive(
-        &self,
-        intent: &Intent,
-        class: Class,
-    ) -> Result<(), FenceError> {
-        if let BirthOutcome::Alive(_) = self.birth_outcome(intent, class).await? {
-            self.write_birth_note(intent, class).await?;
-        }
-        Ok(())
-    }
-
     /// Notes in `intent` that its birth has landed, unless it says so already or has been collected.
     pub async fn write_birth_note(&self, intent: &Intent, class: Class) -> Result<(), StoreError> {
-        let key = intent.key();
-        let noted = async {
-            let found = self.bucket.get(&key, Part::Whole, class).await?;
-            if found.size == 0 {
-                // The condition keeps a late write from bringing back one that was collected.
-                let only = Condition::Matches(found.etag);
-                self.bucket.put(&key, vec!["born".into()], only, class).await?;
-            }
-            Ok(())
-        };
-        match noted.await {
-            Err(StoreError::NotFound | StoreError::Refused) => Ok(()),
-            noted => noted,
-        }
+        self.write_note(intent, BORN, class).await
     }
 
     /// Notes in an intent record, in the background, that its machine has had an owner.
     pub(crate) fn note_owner(&self, intent: Intent) {
         self.leave_evidence(move |fence| {
-            let key = intent.key();
-            async move {
-                let found = fence.bucket.get(&key, Part::Whole, Class::Suspend).await?;
-                if found.bytes == OWNED {
-                    return Ok(());
-                }
-                let only = Condition::Matches(found.etag);
-                match fence.bucket.put(&key, vec![OWNED.into()], only, Class::Suspend).await {
-                    // The birth may have been noted meanwhile, so this is tried again.
-                    Err(StoreError::Refused) => Err(StoreError::Busy),
-                    written => written.map(drop),
-                }
-            }
+            let intent = intent.clone();
+            async move { fence.write_note(&intent, OWNED, Class::Suspend).await }
         });
     }
 
-    /// Whether `intent` says that its imported machine has had an owner.
+    /// Marks the intent record of a deleted life that has to stay in the index.
+    pub(crate) async fn note_deleted(&self, intent: &Intent) -> Result<(), StoreError> {
+        self.write_note(intent, DELETED, Class::Background).await
+    }
+
+    /// Gives `intent` a `note`, unless it has that or a later one, or has been collected.
+    async fn write_note(
+        &self,
+        intent: &Intent,
+        note: &'static str,
+        class: Class,
+    ) -> Result<(), StoreError> {
+        let key = intent.key();
+        loop {
+            let found = match self.bucket.get(&key, Part::Whole, class).await {
+                Ok(found) if found.size < note.len() as u64 => found,
+                Ok(_) | Err(StoreError::NotFound) => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            // The condition keeps a late write from bringing back one that was collected.
+            let only = Condition::Matches(found.etag);
+            match self.bucket.put(&key, vec![note.into()], only, class).await {
+                Err(StoreError::Refused | StoreError::NotFound) => {}
+                written => return written.map(drop),
+            }
+        }
+    }
+
+    /// Marks `life` as deleted while `deleting` writes its tombstone, so that both take one round trip.
+    ///
+    /// The tombstone alone decides, so a mark that the store keeps failing is given up soon after it.
+    pub(crate) async fn mark_while<T>(&self, life: Intent, deleting: impl Future<Output = T>) -> T {
+        let marking = async {
+            let (key, mut failures) = (life.key(), 0);
+            // A condition would take a read first.
+            let put =
+                || self.bucket.put(&key, vec![DELETED.into()], Condition::None, Class::Waiting);
+            while put().await.is_err() {
+                self.back_off(failures).await;
+                failures += 1;
+            }
+            failures
+        };
+        let (outcome, failures) = match future::select(pin!(deleting), pin!(marking)).await {
+            Either::Left((outcome, marking)) => {
+                (outcome, self.env.timeout(REQUEST_DEADLINE / 4, marking).await.ok())
+            }
+            Either::Right((failures, deleting)) => (deleting.await, Some(failures)),
+        };
+        if failures != Some(0) {
+            self.env.spawn(self.clone().look_for_late_mark(life));
+        }
+        outcome
+    }
+
+    /// A copy of a mark may land after its record has been collected. A large index is listed only for a
+    /// reason, and this gives one.
+    async fn look_for_late_mark(self, life: Intent) {
+        for delay in SWEEP_DELAYS {
+            self.env.sleep(delay).await;
+            let found = self.bucket.get(&life.key(), Part::Whole, Class::Background).await;
+            if !matches!(found, Err(StoreError::NotFound)) {
+                self.recent_intents.note(&life.log);
+            }
+        }
+    }
+
+    /// Whether `intent` says that its imported machine has had an owner. One that has been deleted has.
     pub(crate) async fn has_had_owner(
         &self,
         intent: &Intent,
@@ -181,7 +233,7 @@ impl Fence {
     ) -> Result<bool, StoreError> {
         match self.bucket.get(&intent.key(), Part::Whole, class).await {
             Err(StoreError::NotFound) => Ok(false),
-            found => Ok(found?.bytes == OWNED),
+            found => found.map(|it| it.bytes == OWNED || it.bytes == DELETED),
         }
     }
 
@@ -269,6 +321,7 @@ impl Fence {
                 shards.retain(|it| *it < shard);
                 listing.intents.retain(|it| it.shard() < shard);
                 listing.unnoted.retain(|it| it.shard() < shard);
+                listing.deleted.retain(|it| it.shard() < shard);
                 break;
             }
             if after < prefix {
@@ -281,6 +334,8 @@ impl Fence {
                     match Intent::parse(&object.key) {
                         Some(intent) if shards.contains(&intent.shard()) => {
                             listing.unnoted.extend((object.size == 0).then(|| intent.clone()));
+                            let is_deleted = object.size == DELETED.len() as u64;
+                            listing.deleted.extend(is_deleted.then(|| intent.clone()));
                             listing.intents.push(intent);
                         }
                         Some(_) => {}

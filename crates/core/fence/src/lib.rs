@@ -85,6 +85,7 @@ pub struct Fence {
     volume_ends: Arc<volume_bytes::VolumeEnds>,
     stalled_imports: Arc<scavenge::StalledImports>,
     sweeps: Arc<sweep::Sweeps>,
+    throttled: Arc<damage::Throttled>,
     wakes: Arc<wakes::Wakes>,
     warnings: Arc<damage::Warnings>,
 }
@@ -104,6 +105,7 @@ impl Fence {
             volume_ends: Arc::default(),
             stalled_imports: Arc::default(),
             sweeps: Arc::default(),
+            throttled: Arc::default(),
             wakes: Arc::default(),
             warnings: Arc::default(),
         }

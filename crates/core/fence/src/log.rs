@@ -486,7 +486,11 @@ impl Writer {
         let epoch = self.last.epoch;
         let record =
             Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
-        let created = self.log.create(Vec::new(), &record, class, false, None).await;
+        let creating = self.log.create(Vec::new(), &record, class, false, None);
+        let created = match self.log.life_of(&record).filter(|_| record.birth().is_none()) {
+            Some(life) => self.log.fence.mark_while(life, creating).await,
+            None => creating.await,
+        };
         // An upload may have been abandoned for this entry's sake.
         created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
         Ok(record)

@@ -253,6 +253,9 @@ pub const OBJECT_FAILURES: u32 = 4;
 /// After each of those, this many reads of the fleet record must succeed. A store that fails calls
 /// at random hardly ever does both.
 pub const CONTROL_READS: u32 = 8;
+/// Once reads have been throttled for this long, an object that still is counts as failing. A store that
+/// is only dividing a busy prefix takes about half of it.
+pub const LONGEST_THROTTLING: Duration = Duration::from_secs(120);
 /// A pin that came too late is looked at this often, until its fork's birth has been aborted.
 pub const LATE_PIN_INTERVAL: Duration = Duration::from_secs(30);
 /// It is looked at this many times. A share that is still pinned then has a fork that lives, and

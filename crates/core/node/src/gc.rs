@@ -6,7 +6,6 @@
 use roost_fence::index::Intent;
 use roost_fence::log::Tail;
 use roost_fence::{Fence, FenceError};
-use roost_store::Class;
 use roost_types::{Env, LogName, Position};
 
 use crate::tuning::reconcile::AWAITED_ANCESTORS;
@@ -25,15 +24,8 @@ pub(crate) fn collect_deleted(env: &Env, fence: &Fence, log: LogName, birth: Pos
 }
 
 async fn collect_if_deleted(env: &Env, fence: &Fence, intent: &Intent) {
-    let Ok(Some(tail)) = fence.tail_after_delete(intent).await else {
-        return;
-    };
-    let is_pinned = matches!(collect_with_ancestors(env, fence, intent, &tail).await, Ok(false));
-    // Forks keep the birth's intent record in the index. If it stood alone there, a scan would take
-    // a row from before the delete to be right, so the tombstone gets one too.
-    if is_pinned && tail.record.birth().is_none() {
-        let tombstone = Intent { log: intent.log.clone(), position: tail.record.position };
-        let _ = fence.write_intent(&tombstone, Class::Background).await;
+    if let Ok(Some(tail)) = fence.tail_after_delete(intent).await {
+        let _ = collect_with_ancestors(env, fence, intent, &tail).await;
     }
 }
 

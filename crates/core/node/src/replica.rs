@@ -242,10 +242,19 @@ pub(crate) fn name_taken(log: &LogName) -> Error {
     Code::NameTaken.because(format!("there is already a {log}"))
 }
 
-/// Every machine in the replica, by name. The replica is locked for only a page at a time.
-pub(crate) fn machine_rows(gossip: &Gossip, mut after: Option<Name>) -> impl Iterator<Item = Row> {
+/// Every machine in the replica, by name.
+pub(crate) fn machine_rows(gossip: &Gossip, after: Option<Name>) -> impl Iterator<Item = Row> {
+    rows_of(gossip, Kind::Machine, after)
+}
+
+/// Every row of one `kind`, by name. The replica is locked for only a page at a time.
+pub(crate) fn rows_of(
+    gossip: &Gossip,
+    kind: Kind,
+    mut after: Option<Name>,
+) -> impl Iterator<Item = Row> {
     let pages = std::iter::from_fn(move || {
-        let page = gossip.list(Kind::Machine, after.as_ref(), ROWS_PER_PAGE);
+        let page = gossip.list(kind, after.as_ref(), ROWS_PER_PAGE);
         after = Some(page.last()?.name().clone());
         Some(page)
     });

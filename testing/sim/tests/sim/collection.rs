@@ -468,7 +468,7 @@ fn a_host_collects_a_thousand_deletes_a_second_as_they_come() {
         world.pass_ms(1000).await;
         assert_eq!(holding(world, "index/", "").len(), 0);
         let calls = world.oracle().counted("other calls") - calls_before;
-        assert!(calls < COUNT * 11 / 2, "{calls} calls");
+        assert!(calls < COUNT * 13 / 2, "{calls} calls");
     });
 }
 

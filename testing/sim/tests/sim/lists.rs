@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use roost_fence::index::{Intent, Shard};
 use roost_node::{HostStatus, MachineState, Node, TokenInfo};
 use roost_sim::{Ask, Host, NetworkFault, Symptom, World, name, ways};
-use roost_types::{Name, Settings};
+use roost_store::{Backend, Condition};
+use roost_types::{LogName, Name, Position, Settings};
 
 use crate::script::*;
 
@@ -351,41 +353,141 @@ fn only_lists_after_a_crash_need_the_bucket_and_only_until_the_old_lease_is_remo
 
 /// W1511. The owner is alive, but the peer whose replica is copied has not heard from it.
 #[test]
-#[should_panic(expected = "it lists what it deleted")]
-fn known_bug_a_restarted_host_lists_a_machine_that_another_had_just_deleted_for_it() {
-    scenario_times(8, hosts(4), async |world| {
+fn a_restarted_host_lists_what_a_host_that_it_cannot_reach_had_done_for_it() {
+    for (crashes, collection_ms) in [(true, 0), (true, 3000), (false, 0)] {
+        scenario_times(4, hosts(4), async |world| {
+            let all = populate(world, "m", 24, 0).await;
+            let owner = world.hosts().into_iter().max_by_key(|it| owned_by(world, &all, it).len());
+            let own = owned_by(world, &all, &owner.expect("there are hosts"));
+            let (owner, others) = owner_and_others(world, &own[0]);
+            world.pass_ms(3000).await;
+            let cut = split(world, &[owner.clone(), others[0].clone()], &others[1..]);
+            world.pass_ms(6000).await;
+            let update = roost_types::Update { idle_timeout_ms: Some(7000), ..Default::default() };
+            node(&others[0]).update((&own[1]).into(), update).await.expect("it reaches the owner");
+            world.call_at(&others[0], Ask::Delete.of(&own[0])).await.expect("it reaches the owner");
+            world.pass_ms(collection_ms).await;
+            assert!(if crashes {
+                world.kill(&others[0])
+            } else {
+                world.terminate(&others[0]).await
+            });
+            let _cut = split(world, &[owner], &others);
+            let host = restart_unheard(world, &others[0], cut).await;
+            let listed = list_at(&host).await.expect("it has the bucket");
+            let timeout_of = |name: &Name| {
+                listed.iter().find(|it| it.name == *name).map(|it| it.settings.idle_timeout_ms)
+            };
+            assert_eq!((timeout_of(&own[0]), timeout_of(&own[1])), (None, Some(7000)));
+        });
+    }
+}
+
+/// W1511. Only the index shows this delete, since the host that made it has been lost.
+#[test]
+fn a_restarted_host_does_not_list_what_a_lost_host_had_deleted_for_it() {
+    scenario_times(4, hosts(4), async |world| {
         let machine = &populate(world, "m", 1, 0).await[0];
         let (owner, others) = owner_and_others(world, machine);
         world.pass_ms(3000).await;
         let cut = split(world, &[owner.clone(), others[0].clone()], &others[1..]);
         world.pass_ms(6000).await;
         world.call_at(&others[0], Ask::Delete.of(machine)).await.expect("it reaches the owner");
-        world.kill(&others[0]);
-        let _cut = split(world, &[owner], &others);
+        assert!(world.kill(&owner) && world.kill(&others[0]));
+        await_lease_end(world, &owner).await;
         let host = restart_unheard(world, &others[0], cut).await;
         assert!(list_at(&host).await.unwrap().is_empty(), "it lists what it deleted");
     });
 }
 
-/// W1512. The shard has a snapshot, and the fleet is lost before the machine's intent record is removed.
+/// Makes enough machines in one shard for it to have a snapshot, and waits for that.
+async fn fill_a_shard(world: &World) -> Vec<Name> {
+    let names = (0..).map(|number| name(format!("m{number}")));
+    let mut names = Vec::from_iter(names.filter(|it| Shard::of(it).0 == 0).take(12));
+    for name in &names {
+        world.call(create(0).of(name)).await.expect("all is well");
+    }
+    world.pass_ms(60_000).await;
+    names.sort();
+    names
+}
+
+/// Kills every host, and demands that each lists just `names` as soon as it is ready again.
+async fn demand_listed_after_a_wipe(world: &World, names: &[Name]) {
+    let old = world.hosts();
+    old.iter().for_each(|host| _ = world.kill(host));
+    for host in Vec::from_iter(old.iter().map(|host| world.restart(host))) {
+        assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
+        let listed = list_at(&host).await.expect("it has the bucket");
+        assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.name)), names);
+    }
+}
+
+fn first_intent(log: LogName) -> String {
+    Intent { log, position: Position::default() }.key()
+}
+
+fn body_of(world: &World, key: &str) -> Option<bytes::Bytes> {
+    world.store.contents().into_iter().find(|it| it.0 == key).map(|it| it.1)
+}
+
+/// W1512. The fleet is lost before the machine's intent record is removed.
 #[test]
-#[should_panic(expected = "a deleted machine is listed")]
-fn known_bug_a_machine_that_was_deleted_just_before_a_wipe_is_listed_as_an_orphan() {
+fn a_machine_that_was_deleted_just_before_a_wipe_is_not_listed_from_a_snapshot() {
     scenario_times(4, hosts(3), async |world| {
-        let names = (0..).map(|number| name(format!("m{number}")));
-        let names = names.filter(|it| roost_fence::index::Shard::of(it).0 == 0);
-        let names = Vec::from_iter(names.take(12));
-        for name in &names {
-            world.call(create(0).of(name)).await.expect("all is well");
-        }
-        world.pass_ms(60_000).await;
+        let names = fill_a_shard(world).await;
         world.call(Ask::Delete.of(&names[0])).await.expect("all is well");
-        let old = world.hosts();
-        old.iter().for_each(|host| assert!(world.kill(host)));
-        for host in Vec::from_iter(old.iter().map(|host| world.restart(host))) {
-            assert!(world.until(seconds(60), || host.node().is_some_and(|it| it.is_ready())).await);
-            let listed = list_at(&host).await.expect("it has the bucket");
-            assert!(listed.iter().all(|it| it.name != names[0]), "a deleted machine is listed");
-        }
+        demand_listed_after_a_wipe(world, &names[1..]).await;
     });
+}
+
+#[test]
+fn a_machine_whose_delete_failed_after_its_mark_is_listed_and_served_and_can_be_deleted() {
+    scenario_times(3, hosts(3), async |world| {
+        let names = fill_a_shard(world).await;
+        let (owner, _) = owner_and_others(world, &names[0]);
+        let key = first_intent(LogName::machine(&names[0]));
+        let _fault = world.break_bucket(bucket(Some(&owner), Symptom::NoLogWrites));
+        world.call_at(&owner, Ask::Delete.of(&names[0])).await.expect_err("it has no tombstone");
+        assert_eq!(body_of(world, &key).expect("it lives"), "deleted");
+        for _ in 0..2 {
+            demand_listed_after_a_wipe(world, &names).await;
+            world.pass_ms(200_000).await;
+            count(world, &names[0]).await.expect("it lives");
+        }
+        world.call(Ask::Delete.of(&names[0])).await.expect("all is well");
+        assert!(world.until(seconds(60), || body_of(world, &key).is_none()).await);
+    });
+}
+
+/// W1630. The second life is deleted and collected by a host that dies unheard. A record of the first
+/// life is in the index, as when a copy of its write has landed late, or forks keep it there.
+#[test]
+fn a_record_that_is_left_of_an_earlier_life_keeps_no_deleted_volume_in_the_lists() {
+    for body in ["", "deleted"] {
+        scenario_times(3, hosts(2), async |world| {
+            let (hosts, volume) = (world.hosts(), name("v"));
+            for ask in [Ask::CreateVolume, Ask::DeleteVolume, Ask::CreateVolume] {
+                world.call_at(&hosts[0], ask.of(&volume)).await.expect("all is well");
+            }
+            world.pass_ms(3000).await;
+            let cut = split(world, &hosts[..1], &hosts[1..]);
+            let away = bucket(Some(&hosts[0]), Symptom::Refused);
+            let away = world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..away });
+            world
+                .call_at(&hosts[1], Ask::DeleteVolume.of(&volume))
+                .await
+                .expect("it has the bucket");
+            world.pass_ms(60_000).await;
+            assert!(world.kill(&hosts[1]));
+
+            let key = first_intent(LogName::volume(&volume));
+            assert_eq!(body_of(world, &key), None);
+            world.store.put(&key, vec![body.into()], Condition::None).await.expect("it is well");
+            drop((cut, away));
+            assert_eq!(volumes(&hosts[0]).await.len(), 1);
+            world.pass_ms(90_000).await;
+            assert_eq!((body_of(world, &key), volumes(&hosts[0]).await), (None, vec![]));
+        });
+    }
 }

@@ -219,17 +219,30 @@ fn until_it_is_fenced_a_suspend_is_refused_and_so_for_a_minute_is_a_delete() {
     });
 }
 
-/// H1375.
+/// H1375. A store that is only busy throttles for up to a minute, and that must not shorten the lists.
 #[test]
-#[should_panic(expected = "no host is ready")]
-fn known_bug_one_entry_that_the_store_throttles_for_ever_keeps_hosts_from_becoming_ready() {
-    scenario_times(2, hosts(2), async |world| {
-        let names = populate(world, "m", 2, 0).await;
-        let old = world.hosts();
-        old.iter().for_each(|host| assert!(world.kill(host)));
-        world.throttled_prefixes.lock().push(LogName::machine(&names[0]).prefix());
-        let new = Vec::from_iter(old.iter().map(|host| world.restart(host)));
-        let is_ready = || new.iter().any(|host| host.node().is_some_and(|it| it.is_ready()));
-        assert!(world.until(seconds(300), is_ready).await, "no host is ready");
-    });
+fn objects_that_the_store_throttles_keep_hosts_unready_for_only_a_few_minutes() {
+    // Among so many throttled reads, the limiter may shed that of the one sound log too.
+    for (prefix, ends, listed) in [
+        ("machines/m", true, 200..=200),
+        ("machines/m1/", false, 199..=199),
+        ("machines/m", false, 0..=1),
+    ] {
+        scenario_times(1, hosts(2), async |world| {
+            populate(world, "m", 199, 0).await;
+            populate(world, "other", 1, 0).await;
+            let old = world.hosts();
+            old.iter().for_each(|host| assert!(world.kill(host)));
+            world.throttled_prefixes.lock().push(prefix.into());
+            let new = Vec::from_iter(old.iter().map(|host| world.restart(host)));
+            let ready = || new.iter().filter_map(|it| it.node()).filter(|it| it.is_ready());
+            assert!(!world.until(seconds(100), || ready().count() > 0).await);
+            world.throttled_prefixes.lock().retain(|_| !ends);
+            assert!(world.until(seconds(200), || ready().count() == 2).await, "not ready");
+            assert!(ready().all(|node| listed.contains(&node.machines(None, 1000).len())));
+            world.throttled_prefixes.lock().clear();
+            let are_listed = || ready().all(|node| node.machines(None, 1000).len() == 200);
+            assert!(world.until(seconds(60), are_listed).await);
+        });
+    }
 }

@@ -1,7 +1,9 @@
 //! Deletes of an image that outlast their callers, and images that are forks of others.
 
+use futures::StreamExt;
 use roost_chunks::{Cache, Chunks, Draft, MemoryMedium, Space, verify};
 use roost_fence::image::NotBegun;
+use roost_fence::index::Shard;
 use roost_fence::record::Image;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{PAGE_BYTES, Shape};
@@ -128,6 +130,9 @@ async fn deleted_images_keep_just_the_packs_that_their_descendants_read() {
         assert_eq!(host.packs().await, left, "after {deleted}");
         host.assert_whole(&c).await;
     }
+    let listing =
+        host.fence.list_index(Shard::all().collect(), CLASS).next().await.unwrap().unwrap();
+    assert_eq!(listing.deleted.len(), 3, "each pinned record is marked");
     host.fence.unpin(&of_c, &LogName::machine(&name()), birth).await.unwrap();
     for deleted in ["c", "b", "a"] {
         host.drop_image(deleted).await;

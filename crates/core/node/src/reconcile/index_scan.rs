@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use roost_fence::FenceError;
-use roost_fence::index::{IndexListing, Intent, Shard};
+use roost_fence::index::{BirthOutcome, IndexListing, Intent, Shard};
 use roost_store::Class;
 use roost_types::{Instant, Kind, Row, Value};
 
@@ -25,8 +25,8 @@ use super::snapshots::{self, SavedSnapshots, Stored};
 use crate::local::LocalIncarnation;
 use crate::rate_limit::RateLimit;
 use crate::tuning::reconcile::{
-    FLEET_LATE_NOTES_PER_S, FLEET_REBUILD_LOOKUPS, LATE_NOTES_FOR, LOOKUPS_AT_ONCE,
-    MAX_PARTS_CHECKED, MEETING_TIME_PER_HOST, PAGE_PAUSE, POLL_INTERVAL, REBUILDERS_PER_SHARD,
+    FLEET_LATE_NOTES_PER_S, FLEET_REBUILD_LOOKUPS, LOOKUPS_AT_ONCE, MAX_PARTS_CHECKED,
+    MEETING_TIME_PER_HOST, PAGE_PAUSE, POLL_INTERVAL, REBUILDERS_PER_SHARD,
     REPLICA_WALK_INTERVAL_PER_ROW, ROWS_PER_PAGE, SCAN_INTERVAL, SCAN_RETRY_INTERVAL,
     SMALL_INDEX_INTENTS,
 };
@@ -145,6 +145,9 @@ fn claim_shards(local: &LocalIncarnation, reconciler: &Reconciler) -> BTreeSet<S
 }
 
 /// The intent records in `part` that are not the birth of something in the replica, sorted.
+///
+/// A record that is marked as deleted explains only a machine's row. That delete may have failed, and the
+/// rescue finds the row if it has not.
 pub(super) async fn unexplained(local: &LocalIncarnation, part: &Arc<IndexListing>) -> Vec<Intent> {
     let (gossip, part) = (local.gossip().clone(), part.clone());
     let compare = move || {
@@ -152,6 +155,8 @@ pub(super) async fn unexplained(local: &LocalIncarnation, part: &Arc<IndexListin
         for of_one_log in part.intents.chunk_by(|a, b| a.log == b.log) {
             let row = gossip.get(&of_one_log[0].log).filter(|row| row.value != Value::Gone);
             let birth = row.and_then(|row| of_one_log.iter().rfind(|it| it.position <= row.stamp));
+            let birth =
+                birth.filter(|it| it.log.kind == Kind::Machine || !part.deleted.contains(it));
             unexplained.extend(of_one_log.iter().filter(|&intent| Some(intent) != birth).cloned());
         }
         unexplained
@@ -227,20 +232,31 @@ impl Scanner<'_> {
         }
     }
 
-    /// Writes the notes of birth that two scans in turn have found missing, as when their creator
-    /// died first. Without one, a lost log would pass for a create that was cut short.
+    /// Reads the logs of the intent records that two scans in turn have found without a note of birth.
+    ///
+    /// Either their creator died first, and a lost log would pass for a create that was cut short. Or
+    /// they are left from an earlier life or a delete, and only seem to explain a row that is stale.
     async fn note_births(&mut self, unnoted: BTreeSet<Intent>) {
         let (local, before) = (self.local, std::mem::replace(&mut self.unnoted, unnoted));
         let overdue: Vec<_> = self.unnoted.intersection(&before).cloned().collect();
-        let note = |intent: Intent| async move {
-            if let Err(error) = local.fence.note_birth_if_alive(&intent, Class::Background).await {
-                tracing::debug!(log = %intent.log, %error, "cannot note its birth");
+        let (reconciler, class) = (self.reconciler, Class::Background);
+        let settle = move |intent: Intent| async move {
+            match local.fence.birth_outcome(&intent, class).await? {
+                BirthOutcome::Alive(_) => local.fence.write_birth_note(&intent, class).await?,
+                BirthOutcome::Over(_) => reconciler.enqueue([intent]),
+                BirthOutcome::Pending => {}
+            }
+            Ok::<_, FenceError>(())
+        };
+        let note = |intent| async move {
+            if let Err(error) = settle(intent).await {
+                tracing::debug!(%error, "cannot note a birth");
             }
         };
         let limit = RateLimit::share(FLEET_LATE_NOTES_PER_S, local.membership.live_hosts(), 1);
         let noting = limit.for_each(&local.env, overdue, LOOKUPS_AT_ONCE, note);
         // The next scan goes on with the rest.
-        let _ = local.env.timeout(LATE_NOTES_FOR, noting).await;
+        let _ = local.env.timeout(SCAN_RETRY_INTERVAL, noting).await;
     }
 
     /// Queues the volumes, images and tokens that have a row and no intent record, and collects
@@ -275,11 +291,7 @@ impl Scanner<'_> {
 }
 
 /// Reads the replica a page at a time, so that requests are not kept waiting for its lock.
-pub(super) async fn rows_in(
-    local: &LocalIncarnation,
-    shards: &BTreeSet<Shard>,
-    kind: Kind,
-) -> Vec<Row> {
+async fn rows_in(local: &LocalIncarnation, shards: &BTreeSet<Shard>, kind: Kind) -> Vec<Row> {
     let (mut found, mut after) = (Vec::new(), None);
     while !shards.is_empty()
         && let page = local.gossip().list(kind, after.as_ref(), ROWS_PER_PAGE)

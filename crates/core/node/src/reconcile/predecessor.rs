@@ -1,4 +1,4 @@
-//! Keeps what a host did just before a crash in the lists of its next process.
+//! Keeps what a host did just before a crash, or in a partition, in the lists of its next process.
 //!
 //! That process copies a peer's replica, and the peer may not have heard of those changes. So before its
 //! first list it compares the copy with the bucket.
@@ -6,26 +6,30 @@
 //! | the predecessor may have | which shows as |
 //! | --- | --- |
 //! | created something | an intent record that no row explains |
-//! | changed or deleted one of its machines | a log that has gone past the predecessor's row |
-//! | deleted a volume or a token | a row with no intent record |
+//! | deleted something, itself or through its owner | a row whose intent record is marked or gone |
+//! | changed one of its machines | a log that has gone past the predecessor's row |
+//! | had a host that is now out of reach change a machine | a log that has gone past that host's row |
 //!
 //! That means listing the whole index, so it is done only if a list is asked for. The fleet makes the same
 //! comparisons after any loss, and they are left to it once it has removed the predecessor's lease.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::FenceError;
 use roost_fence::index::{Intent, Shard};
+use roost_gossip::Status;
 use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{IncarnationId, Kind, LogName};
 
-use super::index_scan::{rows_in, unexplained};
+use super::index_scan::unexplained;
 use crate::api::Node;
 use crate::local::LocalIncarnation;
+use crate::replica::rows_of;
 use crate::tuning::reconcile::{LOOKUPS_AT_ONCE, POLL_INTERVAL};
 
 /// Requests that wait for the bucket come first.
@@ -88,31 +92,45 @@ async fn check(node: &Node, earlier: &BTreeSet<IncarnationId>) -> Result<(), Fen
         };
         crashed.extend(end.is_none_or(|it| it.tells_of_a_crash()).then_some(id));
     }
-    if crashed.is_empty() {
+    if crashed.is_empty() && out_of_reach(&node.local(), earlier).is_empty() {
         return Ok(());
     }
     node.host.list_is_wanted.cancelled().await;
     let local = &node.local();
-    futures::try_join!(check_index(local), check_machines_of(local, crashed)).map(drop)
+    let unheard = [crashed, out_of_reach(local, earlier)].concat();
+    futures::try_join!(check_index(local), check_machines_of(local, unheard)).map(drop)
+}
+
+/// The other hosts that have their leases, and whose latest rows gossip cannot bring.
+fn out_of_reach(local: &LocalIncarnation, earlier: &BTreeSet<IncarnationId>) -> Vec<IncarnationId> {
+    let gossip = local.gossip();
+    let is_unheard =
+        |&id: &IncarnationId| gossip.member(id).is_none_or(|it| it.status == Status::Dead);
+    let others = gossip.authors().into_iter().filter(|id| !earlier.contains(id));
+    others.filter(|&id| !gossip.has_ended(id)).filter(is_unheard).collect()
 }
 
 async fn check_index(local: &LocalIncarnation) -> Result<(), FenceError> {
-    let (shards, mut indexed) = (BTreeSet::from_iter(Shard::all()), BTreeSet::new());
-    let mut parts = local.fence.list_index(shards.clone(), CLASS);
+    // Millions of names would take as much memory as the replica does.
+    let hash = |log: &LogName| BuildHasherDefault::<DefaultHasher>::new().hash_one(log);
+    let (mut parts, mut indexed) =
+        (local.fence.list_index(Shard::all().collect(), CLASS), Vec::new());
     while let Some(part) = parts.try_next().await?.map(Arc::new) {
         // Most of the others are deleted lives, which are being collected or are kept for their forks.
         let is_news =
             |it: &Intent| local.gossip().get(&it.log).is_none_or(|row| row.stamp <= it.position);
         let news = unexplained(local, &part).await.into_iter().filter(is_news);
         look_up(local, news.map(|it| it.log).collect()).await?;
-        let logs = part.intents.iter().map(|it| &it.log);
-        indexed.extend(logs.filter(|log| log.kind != Kind::Machine).cloned());
+        indexed.extend(part.undeleted().map(|it| hash(&it.log)));
     }
-    for kind in [Kind::Volume, Kind::Token] {
-        let logs = rows_in(local, &shards, kind).await.into_iter().map(|row| row.key);
-        look_up(local, logs.filter(|log| !indexed.contains(log)).collect()).await?;
-    }
-    Ok(())
+    let gossip = local.gossip().clone();
+    let find_unindexed = move || {
+        indexed.sort_unstable();
+        let kinds = [Kind::Machine, Kind::Volume, Kind::Token].into_iter();
+        let logs = kinds.flat_map(|kind| rows_of(&gossip, kind, None)).map(|row| row.key);
+        logs.filter(|log| indexed.binary_search(&hash(log)).is_err()).collect()
+    };
+    look_up(local, local.env.offload(find_unindexed).await).await
 }
 
 async fn check_machines_of(

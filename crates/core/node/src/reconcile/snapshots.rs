@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_fence::FenceError;
-use roost_fence::index::{IndexListing, Intent, Shard};
+use roost_fence::index::{IndexListing, Shard};
 use roost_fence::shard_snapshot::{Digest, ShardSnapshot};
 use roost_gossip::Gossip;
 use roost_store::{Class, ETag};
@@ -25,17 +25,18 @@ pub(super) type Stored = BTreeMap<Shard, Option<ETag>>;
 struct Indexed(BTreeMap<LogName, Position>);
 
 impl Indexed {
-    /// Divides sorted `intents` by shard.
-    fn by_shard(intents: &[Intent]) -> BTreeMap<Shard, Self> {
+    /// Divides `part` by shard. A machine whose last record is marked as deleted is left out, and is
+    /// looked up instead.
+    fn by_shard(part: &IndexListing) -> BTreeMap<Shard, Self> {
         let mut shards = BTreeMap::<_, Self>::new();
-        for intent in intents.iter().filter(|it| it.log.kind == Kind::Machine) {
-            shards.entry(intent.shard()).or_default().0.insert(intent.log.clone(), intent.position);
+        for last in part.undeleted().filter(|it| it.log.kind == Kind::Machine) {
+            shards.entry(last.shard()).or_default().0.insert(last.log.clone(), last.position);
         }
         shards
     }
 
     /// Whether the machine in `row` still exists. If it was deleted after the row was written, its
-    /// intent record has gone, or a later one has joined it.
+    /// intent record has been marked or has gone, or a later one has joined it.
     fn confirms(&self, row: &Row) -> bool {
         row.machine().is_some() && self.0.get(&row.key).is_some_and(|&last| last <= row.stamp)
     }
@@ -57,7 +58,7 @@ pub(super) async fn restore(
 ) -> Result<(), FenceError> {
     let (gossip, part) = (local.gossip().clone(), part.clone());
     let find_lacking = move || {
-        let mut shards = Indexed::by_shard(&part.intents);
+        let mut shards = Indexed::by_shard(&part);
         shards.retain(|_, indexed| indexed.needs_snapshot(&gossip));
         shards
     };
@@ -95,7 +96,7 @@ impl SavedSnapshots {
     ) -> BTreeSet<Shard> {
         let (gossip, part) = (local.gossip().clone(), part.clone());
         let make = move || {
-            let indexed = Indexed::by_shard(&part.intents);
+            let indexed = Indexed::by_shard(&part);
             let of_shard = |&shard| {
                 let rows =
                     indexed.get(&shard).into_iter().flat_map(|it| it.rows_in_replica(&gossip));

@@ -70,8 +70,6 @@ pub const SCAVENGE_FOR: Duration = Duration::from_secs(15 * 60);
 pub const AWAITED_ANCESTORS: usize = roost_fence::tuning::FEW_ANCESTORS;
 /// How many missing notes of birth the fleet makes up for in a second. Each is five bucket calls.
 pub const FLEET_LATE_NOTES_PER_S: usize = 200;
-/// For how long one scan does that.
-pub const LATE_NOTES_FOR: Duration = fraction(SCAN_INTERVAL, 1, 4);
 /// How many expired tokens the fleet deletes in a second. Each is about a dozen bucket calls.
 pub const FLEET_TOKEN_COLLECTIONS_PER_S: usize = 50;
 
