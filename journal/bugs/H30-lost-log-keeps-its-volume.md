@@ -1,6 +1,6 @@
 # H30. After the remedy for a lost log, its machine's volume could never be attached or deleted
 
-**State:** open
+**State:** limit
 
 **Found by:** a tester of the operator's tools, on `f9b1cd6e`.
 
@@ -45,18 +45,15 @@ A holder whose birth is not in the bucket now keeps its volume for as long as th
 If a fork whose name had been used before loses its log and its intent record, its pin is never collected, and neither are the packs that it keeps. Nothing is lost but space.
 
 The rule that frees a volume would free the pin too. It was not applied, because the collector has no replica to ask. It would delete the pages of a fork that is still running,
-which is the mistake above with a worse end. `known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows the bug.
+which is the mistake above with a worse end.
 
-A fix is possible, so leaving this open is a trade-off. The collector could pad the log with tombstones up to the place of the birth, and then call `abort_birth`, which would free the pin.
+The pin could be freed, so keeping it is a choice: collection leaks where it might otherwise lose. The collector could pad the log with tombstones up to the place of the birth, and then call `abort_birth`, which would free the pin.
 The risk is a log that is put back later: tombstones would stand in its places, and the packs that it names might be gone. Keeping the pin costs only space.
 
 That fix was built, with `Log::pad_past` in `abort_birth`, and not kept. It collected the pin, and so failed `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept`, but none of the fence's 83 other tests.
-Those two tests ask for opposite things of the same bucket. Only an operator knows whether the log will come back, so no rule can pass both.
+Only an operator knows whether the log will come back. It also takes a bucket that has lost two acknowledged objects, which the promises assume it does not.
 
-What does hold is tested by `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept` and `fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace`.
+## What holds
 
-## Known issue
-
-If the bucket loses the log and the intent record of a fork whose name had been used before, the packs that it had pinned are kept until you delete the pin that `roost fsck` names.
-Only space is lost. Hosts could free the pin, but keep it, since they would otherwise destroy the data of a log that is put back later.
-`known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before` shows it.
+No data is lost, and the pin stays: `the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept`.
+`roost fsck` names the pin, so that an operator can delete it: `fsck_names_the_pin_of_a_fork_that_is_lost_without_a_trace`.

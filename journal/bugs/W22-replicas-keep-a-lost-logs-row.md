@@ -1,6 +1,6 @@
 # W22. Replicas kept the row of a lost log, and a token whose log was lost could not be revoked
 
-**State:** open
+**State:** limit
 
 **Found by:** a tester of the operator's tools.
 
@@ -191,10 +191,9 @@ A scan of the index in those 2 s began a second collection, which outlasted the 
 
 The test now holds scans back until the log is there again, and demands the same as before. It passed 400 runs of 400. The two tests of a volume in place of a lost one cannot do likewise, since only a scan collects a volume's delete.
 
-What does hold is tested by `a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of_the_rest`.
+## What holds
 
-## Known issue
+The machine is served whole, as of its remaining entries: `a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of_the_rest`.
+A loss that leaves any trace is refused as damage, as in `a_machine_that_is_behind_its_volume_is_not_taken_over_though_no_row_shows_the_loss`.
 
-If the bucket loses the end of a machine's log, and neither a running host nor anything left in the bucket shows that, the machine is served as the remaining entries have it.
-No fix is possible, since the bucket is then just as if those entries had never been written, and such a machine must be served.
-`known_bug_a_log_that_loses_its_end_without_a_trace_is_refused` shows it.
+The test that expected a refusal has been removed. It and the first of these asked for opposite answers about the same bucket, so no build could pass both.

@@ -117,20 +117,9 @@ async fn the_pin_of_a_machine_whose_log_has_been_lost_counts_for_as_long_as_it_h
     assert!(!is_pinned().await);
 }
 
-/// Its log may yet be put back, so only an operator can free that pin.
+/// H30. Its log may yet be put back, so only an operator can free that pin.
 #[tokio::test(start_paused = true)]
 async fn the_pin_of_a_lost_fork_whose_name_had_been_used_before_is_kept() {
-    assert!(is_the_pin_of_such_a_fork_kept().await);
-}
-
-/// H30.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "its parent's packs stay")]
-async fn known_bug_the_pin_of_a_lost_fork_is_collected_though_its_name_had_been_used_before() {
-    assert!(!is_the_pin_of_such_a_fork_kept().await, "its parent's packs stay");
-}
-
-async fn is_the_pin_of_such_a_fork_kept() -> bool {
     let [host] = hosts();
     let (parent, position) =
         (LogName::machine(&"parent".parse().expect("all is well")), Position::default());
@@ -145,7 +134,7 @@ async fn is_the_pin_of_such_a_fork_kept() -> bool {
     is_pinned().await;
     let intent = Intent { log: LogName::machine(&name()), position: birth.position };
     host.fence.abort_birth(&intent, CLASS).await.expect("all is well");
-    is_pinned().await
+    assert!(is_pinned().await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -314,7 +314,7 @@ async fn a_machine_that_is_behind_its_volume_is_not_taken_over_though_no_row_sho
     futures::join!(case(true), case(false));
 }
 
-/// The bucket and the hosts are then just as if the machine had never been woken again.
+/// W22. The bucket and the hosts are then just as if the machine had never been woken again.
 #[tokio::test]
 async fn a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of_the_rest() {
     let lab = Lab::start(1).await;
@@ -323,21 +323,6 @@ async fn a_machine_whose_log_loses_its_end_without_a_trace_is_served_whole_as_of
     lab.restart(0).await.unwrap();
     retried(async || lab.client(0).wake("vole").await).await;
     lab.client(0).check_mark("vole", 1).await;
-}
-
-/// W22.
-#[tokio::test]
-#[should_panic(expected = "an older state is served")]
-async fn known_bug_a_log_that_loses_its_end_without_a_trace_is_refused() {
-    let lab = Lab::start(1).await;
-    lab.client(0).make("vole").await;
-    lose_the_last_epoch(&lab).await;
-    lab.restart(0).await.unwrap();
-    until("it is refused as damaged", async || {
-        let refusal = lab.client(0).wake("vole").await.expect_err("an older state is served");
-        matches!(refusal, CallError::Refused(it) if it.error_code() == Some("damaged"))
-    })
-    .await;
 }
 
 #[tokio::test]
