@@ -51,8 +51,20 @@ impl Bucket {
     /// Whether `entry` leaves its machine with no owner, and is no doomed claim. Only such an entry
     /// gets a row that names no owner.
     fn is_release(&self, entry: &Record) -> bool {
-        let is_passed = self.entries.iter().any(|it| entry.key < it.key && it.key < entry.next());
-        entry.is_fence && entry.machine().is_some_and(|it| it.owner.is_none()) && !is_passed
+        entry.is_fence
+            && entry.machine().is_some_and(|it| it.owner.is_none())
+            && !self.is_passed(entry)
+    }
+
+    /// Whether a fence entry is a doomed claim, which its generation has gone past.
+    fn is_passed(&self, entry: &Record) -> bool {
+        self.entries.iter().any(|it| entry.key < it.key && it.key < entry.next())
+    }
+
+    /// `listing::fence_entries`: the machines' tombstones that are the last of their generations.
+    pub fn tombstones(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        let all = self.entries.iter().filter(|it| matches!(it.state, State::Tombstone(Some(_))));
+        all.filter(|it| !self.is_passed(it))
     }
 
     /// The last key in a listing. One that `began` at an earlier step misses what has been made

@@ -9,6 +9,8 @@ pub enum Safeguard {
     FenceEntriesStay,
     /// A taker lists the log after its claim, to see that the claim is the end.
     TakerConfirms,
+    /// So does an owner whose tombstone has raced its own commit.
+    OvertakerConfirms,
     /// So does whoever reads a fence entry as the tail.
     ReaderListsAgain,
     /// Each of those lists twice, since one listing can miss a fence entry and all before it.

@@ -58,6 +58,8 @@ pub enum Op {
     Release,
     /// Put its tombstone.
     Delete,
+    /// Give up waiting for a commit that has been sent, and aim the tombstone at its position.
+    Overtake,
     /// Keep its checkpoint, or else its saved state, for forks.
     Share,
     /// Let no more forks be made from that.
@@ -258,7 +260,8 @@ impl Model for World {
         for (id, (host, role)) in (0..).zip(fleet.hosts.iter().zip(&self.hosts)) {
             let is_idle = host.task == Task::Idle;
             let has_more = usize::from(host.ops_begun) < role.first.len() + usize::from(role.count);
-            let ops = role.ops.iter().filter(|&&op| has_more && (is_idle || op == Op::WriteVolume));
+            let can_begin = |op| is_idle || matches!(op, Op::WriteVolume | Op::Overtake);
+            let ops = role.ops.iter().filter(|&&op| has_more && can_begin(op));
             let is_committing = host.volume.is_some_and(|volume| volume.commit.is_some());
             for luck in lucks.into_iter().flatten() {
                 actions.extend(ops.clone().map(|&op| Action::Begin(id, op, luck)));

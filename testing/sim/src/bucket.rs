@@ -327,6 +327,11 @@ impl Backend for Remote {
         {
             return Err(StoreError::Unknown("it answered 500".into()));
         }
+        // An entry's last piece is its record, and a side pack has nothing but pages.
+        let has_pages = |pack: PackId| body.len() > usize::from(pack.side.is_none());
+        if *self.world.is_store_full.lock() && PackId::parse(key).is_some_and(has_pages) {
+            return Err(StoreError::Unknown("it answered 500".into()));
+        }
         let (owned, writer) = (key.to_owned(), self.author());
         if !key.starts_with("leases/") {
             self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));

@@ -203,6 +203,8 @@ pub struct Shared {
     pub cuts_reject: Mutex<bool>,
     /// The store fails this log's entries, and takes its side packs. This excuses nothing.
     pub failing_entries: Mutex<Option<LogName>>,
+    /// The store is full, and fails every write that has pages. This excuses nothing.
+    pub is_store_full: Mutex<bool>,
     /// Every write to this log vanishes. This excuses nothing.
     pub swallowed_log: Mutex<Option<LogName>>,
     /// Every write to this log gets `SlowDown`. This excuses nothing.
@@ -289,6 +291,7 @@ impl World {
             throttled_prefixes: Mutex::default(),
             cuts_reject: Mutex::default(),
             failing_entries: Mutex::default(),
+            is_store_full: Mutex::default(),
             swallowed_log: Mutex::default(),
             throttled_log: Mutex::default(),
             links: Mutex::default(),

@@ -10,9 +10,10 @@
 //!    next commit would go, and so refuses that commit for ever.
 //! 2. A taker, who may have aimed at an ordinary entry's position, confirms afterwards that what it
 //!    created is the end of the log. So does whoever reads such a claim. [`crate::listing`] says
-//!    when a listing shows that.
+//!    when a listing shows that. An owner whose tombstone races its own commit is such a taker.
 
 mod packed;
+mod resign;
 
 use bytes::Bytes;
 use roost_chunks::PackId;
@@ -123,7 +124,8 @@ impl Log {
                 // The first listing may lack fence entries that were made while it ran, and the
                 // reader of a tombstone looks for earlier lives among them.
                 State::Tombstone(_) => {
-                    // Only a volume's or an image's is ever a claim from another writer.
+                    // Only a volume's or an image's is ever a claim from another writer. A machine's
+                    // can only have come too late for a fence entry, which no listing misses.
                     let is_claim = matches!(self.name.kind, Kind::Volume | Kind::Image);
                     let listings = if is_claim { CONFIRMING_LISTINGS } else { 1 };
                     objects = self.objects_to_end(from, listings, class).await?;
@@ -309,6 +311,7 @@ impl Log {
         Ok(Writer {
             log,
             last: record,
+            in_doubt: None,
             is_hedged: false,
             observer: None,
             is_marked_early: false,
@@ -325,6 +328,22 @@ impl Log {
         is_hedged: bool,
         observer: Option<&Observer>,
     ) -> Result<(), Fenced> {
+        let created = self.create_or_find(pack, record, class, is_hedged, observer).await;
+        created.map_err(|_| {
+            metrics::counter!("roost_fence_refused_total").increment(1);
+            Fenced
+        })
+    }
+
+    /// The same, but a refusal gives the nonce of the entry that is in the way, if that can be read.
+    async fn create_or_find(
+        &self,
+        pack: Vec<Bytes>,
+        record: &Record,
+        class: Class,
+        is_hedged: bool,
+        observer: Option<&Observer>,
+    ) -> Result<(), Option<u64>> {
         let key = self.entry(record.position).key();
         let mut body = pack;
         body.push(entry::trailer(&self.name, record, self.fence.env.formats().current()));
@@ -343,10 +362,7 @@ impl Log {
                     match self.read_stored(record.position, FIRST_READ_BYTES, class).await {
                         Ok(Some(found)) if found.nonce == record.nonce => return Ok(()),
                         Err(FenceError::Store(error)) => error,
-                        Ok(_) | Err(_) => {
-                            metrics::counter!("roost_fence_refused_total").increment(1);
-                            return Err(Fenced);
-                        }
+                        found => return Err(found.ok().flatten().map(|it| it.nonce)),
                     }
                 }
                 Err(error) => error,
@@ -386,6 +402,8 @@ impl Log {
 pub struct Writer {
     log: Log,
     last: Record,
+    /// The commit that is on its way, or that was when its [`Writer::append`] was dropped.
+    in_doubt: Option<Box<Record>>,
     is_hedged: bool,
     observer: Option<Observer>,
     /// Whether [`Writer::mark_progress_early`] has left a mark in the last entry's generation.
@@ -420,7 +438,8 @@ impl Writer {
 
     /// Commits `state`, and the `pack` that it refers to, in one write at `self.last().next()`.
     ///
-    /// Returns the objects that were needed before and never will be again.
+    /// Returns the objects that were needed before and never will be again. If this is dropped, the
+    /// commit may still land, and only [`Writer::delete`] may follow.
     pub async fn append(
         &mut self,
         pack: Vec<Bytes>,
@@ -451,8 +470,11 @@ impl Writer {
         let revived = kept.iter().find(|pack| !is_new(pack) && !dropped.contains(pack));
         assert_eq!(revived, None, "{name} refers at {position} to a pack that it had let go of");
 
+        assert!(self.in_doubt.is_none(), "{name} has a commit in doubt at {position}");
+        let sent = self.in_doubt.insert(record.into());
         let created =
-            self.log.create(pack, &record, class, self.is_hedged, self.observer.as_ref()).await;
+            self.log.create(pack, sent, class, self.is_hedged, self.observer.as_ref()).await;
+        let record = *self.in_doubt.take().expect("it was put there above");
         // The side packs cannot simply be deleted, since the entry may have landed all the same.
         created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
         self.log.note_acknowledged(&record);
@@ -477,22 +499,5 @@ impl Writer {
         if self.last.position.index == 0 && self.log.write_progress_mark(&self.last).await.is_ok() {
             self.is_marked_early = true;
         }
-    }
-
-    /// Gives the log up, leaving `state`, which has no writer, as its last word.
-    pub async fn resign(self, state: State, class: Class) -> Result<Record, Fenced> {
-        let position = self.last.next();
-        let nonce = self.log.fence.env.random();
-        let epoch = self.last.epoch;
-        let record =
-            Record { position, nonce, is_fence: true, stamp: position, epoch, state, base: None };
-        let creating = self.log.create(Vec::new(), &record, class, false, None);
-        let created = match self.log.life_of(&record).filter(|_| record.birth().is_none()) {
-            Some(life) => self.log.fence.mark_while(life, creating).await,
-            None => creating.await,
-        };
-        // An upload may have been abandoned for this entry's sake.
-        created.inspect_err(|Fenced| self.log.sweep_after(&record))?;
-        Ok(record)
     }
 }

@@ -21,13 +21,10 @@ impl Turn<'_> {
         self.world.has_slow_listings && self.world.upholds(Safeguard::ClosingMark)
     }
 
-    /// A machine's tombstone is a fence entry that nothing undoes, so finding it needs no steps of
-    /// its own.
+    /// `Fence::find_tombstone`. A machine's tombstone is a fence entry that nothing undoes, so finding it
+    /// needs no steps of its own.
     pub(super) fn collect_life(&mut self, log: Name) -> Option<Task> {
-        let is_tombstone = |entry: &&Record| matches!(entry.state, State::Tombstone(Some(_)));
-        let tombstone =
-            self.bucket.entries.iter().filter(|e| e.key.log == log).rfind(is_tombstone)?;
-        Some(Task::ListingPins(*tombstone))
+        self.bucket.tombstones().rfind(|it| it.key.log == log).copied().map(Task::ListingPins)
     }
 
     /// `Fence::collect_together`. Each thing that it has read stays true, so it needs no steps of its own.
@@ -40,7 +37,7 @@ impl Turn<'_> {
     }
 
     fn deleted(&self, birth: Birth) -> Option<Machine> {
-        self.bucket.entries.iter().find_map(|entry| match entry.state {
+        self.bucket.tombstones().find_map(|entry| match entry.state {
             State::Tombstone(machine) => machine.filter(|it| it.birth == birth),
             _ => None,
         })
@@ -147,9 +144,8 @@ impl Turn<'_> {
     fn redact_life(&mut self, birth: Birth) {
         let ends_it =
             |it: &&Record| matches!(it.state, State::Tombstone(Some(m)) if m.birth == birth);
-        if let Some(&tombstone) =
-            self.bucket.entries.iter().find(ends_it).filter(|_| self.world.redacts)
-        {
+        let tombstone = self.bucket.tombstones().find(ends_it).copied();
+        if let Some(tombstone) = tombstone.filter(|_| self.world.redacts) {
             self.bucket.redact_life(&tombstone, birth);
         }
     }

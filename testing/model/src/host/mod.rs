@@ -111,6 +111,8 @@ pub enum AfterWrite {
     WentBack,
     Reclaimed,
     Resigned,
+    /// A tombstone, at the position of this commit.
+    Overtook(Record),
     Nothing,
 }
 
@@ -145,6 +147,7 @@ impl<'a> Turn<'a> {
         let is_owner = self.host.owned.is_some();
         self.host.task = match op {
             Op::WriteVolume => return self.write_volume(),
+            Op::Overtake => self.overtake()?,
             _ if self.host.task != Task::Idle => return None,
             Op::TakeOver if !is_owner => read(self.name, AfterRead::TakeOver),
             Op::Pad if !is_owner => read(self.name, AfterRead::Pad),
@@ -267,7 +270,7 @@ impl<'a> Turn<'a> {
             AfterWrite::Detached(birth) => self.finish_tombstone(&record, birth),
             AfterWrite::Committed => self.committed(record),
             AfterWrite::Reclaimed => self.reclaimed(record),
-            AfterWrite::Resigned => self.let_go(),
+            AfterWrite::Resigned | AfterWrite::Overtook(_) => self.let_go(),
             AfterWrite::Nothing => {}
         }
         Task::Idle
@@ -287,7 +290,13 @@ impl<'a> Turn<'a> {
                 self.ledger.killed_needlessly |= tail.is_some_and(|tail| tail.author == self.id);
                 self.let_go();
             }
-            AfterWrite::Committed | AfterWrite::WentBack | AfterWrite::Resigned => self.let_go(),
+            AfterWrite::Overtook(commit) if self.bucket.get(commit.key) == Some(commit) => {
+                return self.follow(commit);
+            }
+            AfterWrite::Committed
+            | AfterWrite::WentBack
+            | AfterWrite::Resigned
+            | AfterWrite::Overtook(_) => self.let_go(),
             AfterWrite::TookOver
             | AfterWrite::Padded
             | AfterWrite::Reserved(_)

@@ -147,7 +147,10 @@ impl Turn<'_> {
     fn has_tenure(&self) -> bool {
         let lease = self.owned().and_then(|(_, machine)| machine.owner);
         let has_ended = lease.is_some_and(|lease| self.bucket.ended.contains(&lease));
-        let is_resigning = matches!(self.host.task, Task::Writing(_, AfterWrite::Resigned));
+        let is_resigning = matches!(
+            self.host.task,
+            Task::Writing(_, AfterWrite::Resigned | AfterWrite::Overtook(_))
+        );
         !(self.world.has_slow_listings && (has_ended || is_resigning))
             || !self.world.upholds(Safeguard::DeleteUnderTheLease)
     }
@@ -217,6 +220,26 @@ impl Turn<'_> {
         let mut fence_entry = Record::fence_entry(self.name, self.host.owned, self.id, state);
         fence_entry.deeds |= self.deed();
         Some(Task::Writing(Write::append(fence_entry), AfterWrite::Resigned))
+    }
+
+    /// The commit may have landed, and been collected by a taker since. So this tombstone is a claim.
+    pub(super) fn overtake(&mut self) -> Option<Task> {
+        let Task::Writing(commit, AfterWrite::Committed) = self.host.task else { return None };
+        let (last, machine) = self.owned()?;
+        commit.abandon(self.bucket);
+        let Task::Writing(mut tombstone, _) = self.resign(State::Tombstone(Some(machine)))? else {
+            return None;
+        };
+        if self.world.upholds(Safeguard::OvertakerConfirms) {
+            tombstone = Write::claim(self.world, &last, tombstone.record);
+        }
+        Some(Task::Writing(tombstone, AfterWrite::Overtook(commit.record)))
+    }
+
+    /// The commit has won, so the tombstone goes after it, and is made from it.
+    pub(super) fn follow(&mut self, commit: Record) -> Task {
+        self.host.owned = Some(commit);
+        self.resign(State::Tombstone(commit.machine())).expect("an owner can always resign")
     }
 
     pub(super) fn let_go(&mut self) {

@@ -30,6 +30,8 @@ every_promise_holds! {
     padding_before_a_takeover,
     padding_under_a_lease,
     padding_before_a_birth,
+    a_delete_overtakes_a_commit,
+    a_delete_overtakes_slowly,
     slow_listings,
     slow_listings_and_second_claims,
     slow_listings_of_a_volume,
@@ -78,6 +80,7 @@ without! {
     conditional_writes: ConditionalWrite in rival_takers breaks NothingAcknowledgedIsLost;
     keeping_fence_entries: FenceEntriesStay in rival_takers breaks NothingAcknowledgedIsLost;
     the_takers_confirm: TakerConfirms in rival_takers breaks NothingAcknowledgedIsLost;
+    the_overtakers_confirm: OvertakerConfirms in a_delete_overtakes_a_commit breaks NothingAcknowledgedIsLost;
     the_readers_second_listing: ReaderListsAgain in rival_takers breaks NothingAcknowledgedIsLost;
     listing_twice: ListsTwice in slow_listings breaks NothingAcknowledgedIsLost;
     deleting_under_the_lease: DeleteUnderTheLease in slow_listings breaks NothingAcknowledgedIsLost;

@@ -138,6 +138,26 @@ pub fn slow_listings() -> World {
     World { has_slow_listings: true, timeouts: 0, ..world(&hosts, &[TwoOwners, DoomedClaim]) }
 }
 
+/// An owner's tombstone races its own commit, while others take the machine over and use its name.
+pub fn a_delete_overtakes_a_commit() -> World {
+    let hosts = [
+        host(A, &[Create, Flush], 3, &[Flush, Overtake, ClearTombstone(A)]),
+        host(A, &[], 2, &[TakeOver, Flush]),
+        host(A, &[], 1, &[TakeOver, Create]),
+    ];
+    world(&hosts, &[DoomedClaim, LateWrite, ReusedName])
+}
+
+/// The same while listings are under way, and a fork is made.
+pub fn a_delete_overtakes_slowly() -> World {
+    let hosts = [
+        host(A, &[Create, Flush, Share], 3, &[Flush, Overtake, ClearTombstone(A)]),
+        host(A, &[], 2, &[TakeOver, Flush, Create]),
+        host(B, &[], 1, &[Fork]),
+    ];
+    World { has_slow_listings: true, ..world(&hosts, &[DoomedClaim, OrphanedFork]) }
+}
+
 /// An owner claims its machine again, and goes on collecting, while a taker's listings are under way.
 pub fn slow_listings_and_second_claims() -> World {
     let hosts = [

@@ -27,6 +27,7 @@ mod lost_time;
 mod narrow_links;
 mod neighbours;
 mod outages;
+mod overtaking;
 mod patches;
 mod paused;
 mod peak;

@@ -42,6 +42,7 @@ impl PackedWriter {
         Writer {
             log: fence.log(name),
             last: self.last(),
+            in_doubt: None,
             is_hedged: false,
             observer: None,
             is_marked_early: self.is_marked_early,

@@ -206,8 +206,6 @@ impl WriterTask {
         let spaces: Vec<&Frozen> = pages.memory.into_iter().chain(pages.disk).collect();
         let upload = self.status.progress.begin_upload(turn_class, &spaces);
         let packing = disks::pack(&self.services, &self.writer, &spaces, class, &upload);
-        // The write of the entry itself must never be abandoned, because its outcome decides at which
-        // position the tombstone goes.
         let packed = tokio::select! {
             biased;
             () = self.deleting.cancelled() => return Err(CommitError::Abandoned),
@@ -252,7 +250,16 @@ impl WriterTask {
             let untold = event
                 .or(ends_sleep.then_some(EventKind::Slept))
                 .map(|kind| Untold::new(&self.services, &self.writer, kind, epoch, state.clone()));
-            let dropped = self.writer.append(packed.body, epoch, state, class).await?;
+            // A delete waits a little for this entry, since its caller otherwise cannot be told the outcome.
+            let overtaken = async {
+                self.deleting.cancelled().await;
+                self.services.env.sleep(MARK_TIMEOUT).await;
+            };
+            let dropped = tokio::select! {
+                biased;
+                dropped = self.writer.append(packed.body, epoch, state, class) => dropped?,
+                () = overtaken => return Err(CommitError::Abandoned),
+            };
             untold.into_iter().for_each(Untold::dismiss);
             packed.staged.into_iter().for_each(roost_chunks::Staged::committed);
             upload.landed(bytes);

@@ -158,7 +158,7 @@ impl LogWriter {
         std::mem::take(&mut self.is_cancelled).store(true, SeqCst);
     }
 
-    /// Writes the machine's tombstone, in place of every entry that has not been sent yet.
+    /// Writes the machine's tombstone, in place of every entry that has not been sent yet, or is slow to land.
     pub async fn delete(&mut self) -> Result<Report, RouteError> {
         self.cancel_waiting();
         self.deleting.cancel();
@@ -325,6 +325,10 @@ impl WriterTask {
         self.status.progress.begin(Activity::Idle);
         match outcome.inspect_err(|error| self.note_failure(error)) {
             Ok(detail) => detail.map_err(RouteError::Failed),
+            Err(CommitError::Abandoned) if self.writer.has_commit_in_doubt() => {
+                let why = format!("machine {} is being deleted", self.name);
+                Err(RouteError::Failed(Code::Interrupted.because(why)))
+            }
             Err(CommitError::Abandoned) => Err(preempted(&self.name)),
             Err(CommitError::Fenced(_)) => Err(RouteError::Unanswered),
             Err(error) => Err(RouteError::Failed(self.lost_state(error))),
@@ -374,21 +378,19 @@ impl WriterTask {
     }
 
     async fn resign(self, edit: &Edit) -> Result<Report, RouteError> {
-        let machine = self.machine();
-        let state = match edit {
-            Edit::Delete => State::Tombstone(machine.tombstone()),
-            _ => State::Machine(Box::new(Machine {
-                owner: None,
-                held: Vec::new(),
-                ..machine.clone()
-            })),
-        };
         self.status.set_rules_final(matches!(edit, Edit::Delete));
         // Other hosts act on the entry as soon as it lands, however late this host hears of that.
         // So this host stops showing the machine as its own first.
         let last = self.status.update(|it| it.record.take());
         self.tenure.end();
-        let Ok(record) = self.writer.resign(state, Class::Waiting).await else {
+        let resigned = match edit {
+            Edit::Delete => self.writer.delete(Class::Waiting).await,
+            _ => {
+                let released = Machine { owner: None, held: Vec::new(), ..self.machine().clone() };
+                self.writer.resign(State::Machine(released.into()), Class::Waiting).await
+            }
+        };
+        let Ok(record) = resigned else {
             self.status.set_rules_final(false);
             return Err(RouteError::Unanswered);
         };
