@@ -228,22 +228,42 @@ async fn with_an_earlier_secret(lab: &Lab) -> Client {
 #[tokio::test]
 async fn an_earlier_builds_secret_goes_to_each_of_its_domains_until_it_is_given_some() {
     let lab = Lab::start(1).await;
-    let other = with_an_earlier_secret(&lab).await;
+    let (operator, other) = (lab.client(0), with_an_earlier_secret(&lab).await);
     let change = |body| Request::api(Method::PATCH, "/v1/secrets/key").json(&body);
-    other.call(&set_header("a.test", "X-Key", "${secret.key}")).await.unwrap();
+    operator.call(&set_header("a.test", "X-Key", "${secret.key}")).await.unwrap();
     other.call(&change(json!({"value": "new"}))).await.unwrap();
-    other.call(&set_header("b.test", "X-Key", "${secret.key}")).await.unwrap();
+    operator.call(&set_header("b.test", "X-Key", "${secret.key}")).await.unwrap();
     assert_eq!(domains_of(&other, "key").await, Value::Null);
-    other.call(&change(json!({"domains": ["a.test"]}))).await.unwrap();
-    assert_eq!(refusal(other.call(&set_header("b.test", "X-Key", "${secret.key}")).await), 422);
+    other.call(&change(json!({"value": "new", "domains": ["a.test"]}))).await.unwrap();
+    other.call(&set_header("a.test", "X-Key", "${secret.key}")).await.unwrap();
+    assert_eq!(refusal(operator.call(&set_header("b.test", "X-Key", "${secret.key}")).await), 422);
 }
 
 /// S1520.
 #[tokio::test]
-#[should_panic(expected = "the secret may go to any server")]
-async fn known_bug_an_earlier_builds_secret_without_domains_is_kept_from_other_tokens() {
+async fn an_earlier_builds_secret_without_domains_is_placed_only_by_the_operator_or_with_its_value()
+{
     let lab = Lab::start(1).await;
     let other = with_an_earlier_secret(&lab).await;
-    let answer = other.send(&set_header("echo.test", "X-Key", "${secret.key}")).await.unwrap();
-    assert_ne!(answer.status, 200, "the secret may go to any server");
+    lab.client(0).call(&set_header("a.test", "X-Key", "${secret.key}")).await.unwrap();
+    let change = |body| Request::api(Method::PATCH, "/v1/secrets/key").json(&body);
+    let egress = json!({"headers": {"echo.test": {"X-Key": "${secret.key}"}}});
+    let transform = json!({"transform": {"headers": {"X-Key": "${secret.key}"}}});
+    let network = json!({"rules": {"echo.test": [transform]}});
+    other.call(&change(json!({"value": "a decoy"}))).await.unwrap();
+    for request in [
+        set_header("echo.test", "X-Key", "${secret.key}"),
+        post("/v1/machines").json(&json!({"outbound": true, "egress": egress})),
+        change(json!({"domains": ["echo.test"]})),
+        change(json!({"domains": []})),
+        post("/sandboxes").json(&json!({"templateID": "base", "network": network})),
+    ] {
+        let answer = other.send(&request).await.unwrap();
+        let says_why = String::from_utf8_lossy(&answer.body).contains("an earlier release");
+        assert!(answer.status.is_client_error() && says_why, "{request:?} got {answer:?}");
+    }
+    other.fork("vole", "pup", None).await.unwrap();
+    let pup: Value = other.call_json(&get("/v1/machines/pup")).await.unwrap();
+    assert_eq!(pup["egress"]["headers"], json!({"a.test": {"X-Key": "${secret.key}"}}));
+    assert_eq!(domains_of(&other, "key").await, Value::Null);
 }

@@ -46,7 +46,7 @@ pub struct SecretUpdate {
 pub struct Secret {
     name: String,
     /// The only domains to which it may be sent. A secret that an earlier release made without any has
-    /// null, and may go anywhere.
+    /// null. Its rules go on working, and only the operator may add one.
     #[schema(required)]
     domains: Option<Vec<String>>,
     /// Counts its values, from 1.

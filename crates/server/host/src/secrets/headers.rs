@@ -92,11 +92,12 @@ impl Vault {
                 let rule = self.keyring.encrypt(&purpose(domain, name), value.trim()).await?;
                 encrypted.entry(domain.clone()).or_default().insert(name.clone(), rule.clone());
                 let admit = |key: &str, secret: &Secret| {
+                    check_giver(node, secret)?;
                     if secret.giver.is_none() {
                         return check_domain(secret, domain);
                     }
                     first_uses.lock().entry(key.into()).or_default().insert(domain.clone());
-                    check_giver(node, secret)
+                    Ok(())
                 };
                 trials.push(async move { self.fill(project, value, &rule, admit).await });
             }

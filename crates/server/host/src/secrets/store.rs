@@ -307,20 +307,26 @@ fn caller_of(node: &Node) -> String {
     node.callers_token().map_or(OPERATOR.into(), ToString::to_string)
 }
 
-/// Refuses a caller who may not choose the domains that `secret` awaits, since it could then read the value.
+/// Refuses a caller who may not choose where `secret` goes while it has no domains, since it could then read the value.
 pub(super) fn check_giver(node: &Node, secret: &Secret) -> Result<()> {
-    let caller = caller_of(node);
-    if secret.giver.as_ref().is_none_or(|giver| *giver == caller || caller == OPERATOR) {
-        return Ok(());
-    }
-    Err(Code::Unprocessable.because(format!(
-        "the secret {} has no domains yet, and only the token that gave its value may choose them: \
-         use that token, or give the value again",
-        secret.name
-    )))
+    let why = match (&secret.giver, &secret.domains) {
+        _ if node.callers_token().is_none() => return Ok(()),
+        (Some(giver), _) if *giver != caller_of(node) => {
+            "has no domains yet, and only the token that gave its value may choose them: use that \
+             token, or give the value again"
+        }
+        // Its record does not say who gave its value.
+        (None, None) => {
+            "was stored without domains by an earlier release: give its `value` again with all its \
+             `domains`, or have the operator give it those"
+        }
+        _ => return Ok(()),
+    };
+    Err(Code::Unprocessable.because(format!("the secret {} {why}", secret.name)))
 }
 
-/// Refuses to send `secret` to a domain that is not its own.
+/// Refuses to send `secret` to a domain that is not its own. One that an earlier release stored without any
+/// goes where its rules say, and [`check_giver`] limits who may add a rule.
 pub(super) fn check_domain(secret: &Secret, domain: &Domain) -> Result<()> {
     let why = match &secret.domains {
         _ if secret.giver.is_some() => {
