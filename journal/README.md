@@ -27,6 +27,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | running it | [the fleet record and formats](decisions/fleet-record.md), [tagged fields](decisions/tagged-fields.md), [tokens](decisions/tokens.md), [links, tunnels and SSH](decisions/reaching-a-machine.md), [projects and quotas](decisions/projects.md), [usage](decisions/usage.md), [egress rules](decisions/egress.md), [secrets](decisions/secrets.md), [keys and checksums](decisions/keys-and-checksums.md), [dates and clocks](decisions/clocks.md), [keeping strangers out](decisions/strangers.md), [containing tenants](decisions/containment.md), [watching a fleet](decisions/watching.md), [a host's memory](decisions/memory.md), [keeping the documents true](decisions/documents.md), [limits that stood in for a fix](decisions/stated-limits.md), [contradictions](decisions/contradictions.md), [long chains of forks](decisions/long-chains.md), [events](decisions/events.md) |
 | checking | [the model](decisions/model.md), [the simulator](decisions/simulator.md), [its links](decisions/simulated-links.md), [simulated CPU](decisions/simulated-cpu.md), [end-to-end tests](decisions/end-to-end-tests.md), [checking records](decisions/checking-records.md), [the test harness](decisions/test-harness.md), [faults by the clock](decisions/scheduled-faults.md), [a shorter `scripts/test`](decisions/gate.md) |
 | running it | [the fleet record and formats](decisions/fleet-record.md), [tagged fields](decisions/tagged-fields.md), [tokens](decisions/tokens.md), [one type for stored documents](decisions/stored-documents.md), [links, tunnels and SSH](decisions/reaching-a-machine.md), [projects and quotas](decisions/projects.md), [usage](decisions/usage.md), [egress rules](decisions/egress.md), [secrets](decisions/secrets.md), [keys and checksums](decisions/keys-and-checksums.md), [dates and clocks](decisions/clocks.md), [keeping strangers out](decisions/strangers.md), [containing tenants](decisions/containment.md), [watching a fleet](decisions/watching.md), [a host's memory](decisions/memory.md), [keeping the documents true](decisions/documents.md), [limits that stood in for a fix](decisions/stated-limits.md), [contradictions](decisions/contradictions.md), [long chains of forks](decisions/long-chains.md), [events](decisions/events.md) |
+| running it | [the fleet record and formats](decisions/fleet-record.md), [tagged fields](decisions/tagged-fields.md), [tokens](decisions/tokens.md), [repeating a create of one](decisions/repeated-token-creates.md), [links, tunnels and SSH](decisions/reaching-a-machine.md), [projects and quotas](decisions/projects.md), [usage](decisions/usage.md), [egress rules](decisions/egress.md), [secrets](decisions/secrets.md), [keys and checksums](decisions/keys-and-checksums.md), [dates and clocks](decisions/clocks.md), [keeping strangers out](decisions/strangers.md), [containing tenants](decisions/containment.md), [watching a fleet](decisions/watching.md), [a host's memory](decisions/memory.md), [keeping the documents true](decisions/documents.md), [limits that stood in for a fix](decisions/stated-limits.md), [contradictions](decisions/contradictions.md), [long chains of forks](decisions/long-chains.md), [events](decisions/events.md) |
 | the code | [the restructuring](decisions/restructuring.md), [the owner's phases](decisions/owner-phases.md), [the dashboard and MCP](decisions/dashboard-and-mcp.md), [how a command ends](decisions/ending-a-command.md) |
 
 ## Runs

@@ -1,6 +1,6 @@
 # W1522. A create of a token that is repeated with its `Idempotency-Key` makes a second one
 
-**State:** open
+**State:** fixed
 
 **Found by:** trying [the stated limits](../decisions/stated-limits.md) (K29).
 
@@ -12,21 +12,18 @@ Two calls of `POST /v1/tokens` with one key got two tokens. `roost token create`
 
 The call ignores the key. A token's id is the hash of its text, and that has random bytes, its expiry and its machines' lives.
 
-## Why it stays
+## Fix
 
-These were weighed against the code. None was built.
+The first call stores the expiry, the lives and a random salt in a log that is named after the request. Every repeat derives the same text from those, and the token's own log decides a race.
+Once the token has been revoked or has expired, a repeat stores a new salt and gets another token, as a repeated create gets another machine after a delete. [The decision](../decisions/repeated-token-creates.md) has the other options.
 
-| option | why it fails |
-| --- | --- |
-| Derive the random bytes from the key. | A repeat comes later, so it has another expiry, and with that another id. |
-| Derive the id from the key. | Hosts of 4f9b157d find a token by the hash of its text, and would refuse it. |
-| Try the expiry of each token in the replica. | A host that lags, or two calls that race, would still make a second token. |
-| Refuse the key. | The command line of 4f9b157d sends one with every call. |
+A host of `51536816` accepts such tokens, and still ignores the key.
 
-The likeliest fix is to derive the random bytes, and to keep the expiry and the lives in an object that is named after the key and written only if absent.
-That is a new kind of object, which collection, `fsck` and buckets' policies must all know.
+## Tests
 
-## Known issue
+e2e `tokens::a_tokens_create_that_is_repeated_with_its_key_gets_the_first_answer_while_that_stands` and `tokens::a_repeat_is_the_same_callers_same_request_and_opens_no_later_machine`.
+In the simulator, `a_request_for_a_token_whose_host_dies_at_any_point_leaves_one_token_until_it_expires`.
 
-`POST /v1/tokens` ignores `Idempotency-Key`, against `idempotency`. A repeat makes a second token, and the first stays good until it expires or is revoked.
-`known_bug_a_tokens_create_that_is_repeated_with_its_key_gets_the_first_answer` shows it.
+## Cost
+
+A create with a key takes one more listing and one more write, in turn, and leaves one more small entry for good. `roost token create` always sends a key.

@@ -327,6 +327,17 @@ tagged! {
     }
 }
 
+/// All that a token's text depends on, besides the request for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenTerms {
+    /// A random number, so that the request alone does not give the token.
+    pub salt: u128,
+    /// When it is to stop being good.
+    pub expires_unix_ms: u64,
+    /// The life of each machine that the request names.
+    pub lives: Vec<Life>,
+}
+
 tagged! {
     /// A tombstone: of something deleted, or put where a birth might otherwise still land.
     #[derive(Clone, Debug, Default, PartialEq)]
@@ -343,6 +354,8 @@ tagged! {
         required next_mark: Option<u32>,
         /// When the name began to pass to another image, if that is why it is free.
         ignorable moving_since_unix_ms: Option<u64>,
+        /// In the log of a request for a token, what all repeats of that request make the token from.
+        ignorable token_terms: Option<Box<TokenTerms>>,
     }
 }
 

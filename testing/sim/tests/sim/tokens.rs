@@ -191,3 +191,40 @@ fn a_dead_hosts_machines_do_not_wait_behind_its_tokens() {
         await_unasked_rescue(world, &owner, machine).await;
     });
 }
+
+/// Asks `host` for the token of one request. Its id is its terms' salt, as a real one is their hash.
+async fn repeat_request(host: &Host) -> Option<roost_types::Name> {
+    let node = host.node()?;
+    let mint = |terms: &roost_fence::record::TokenTerms| {
+        let id = name(format!("{:032x}", terms.salt));
+        Ok((TokenInfo { id, expires_unix_ms: terms.expires_unix_ms }, String::new()))
+    };
+    let made = async move { node.make_token(Some(&name("request")), &[], 600_000, mint).await };
+    Some(host.process.run(made).await?.ok()?.0.id)
+}
+
+/// W1522. After 100 s a birth that was only announced has been made impossible.
+#[test]
+fn a_request_for_a_token_whose_host_dies_at_any_point_leaves_one_token_until_it_expires() {
+    for (killed_after_ms, repeated_after_ms) in (0..12).map(|it| (it * 15, it % 2 * 100_000)) {
+        scenario_times(2, hosts(3), async |world| {
+            let hosts = world.hosts();
+            let kill = async {
+                world.pass_ms(killed_after_ms).await;
+                world.kill(&hosts[0]);
+                world.pass_ms(repeated_after_ms).await;
+                join_all(hosts[1..].iter().map(|it| repeat_request(it))).await
+            };
+            let (first, repeats) = futures::join!(repeat_request(&hosts[0]), kill);
+            let id = repeats[0].clone().expect("all is well");
+            assert!(
+                repeats.iter().flatten().chain(&first).all(|it| *it == id) && repeats[1].is_some()
+            );
+            world.pass_ms(60_000).await;
+            let listed = hosts[1].node().expect("it lives").tokens(None, 9);
+            assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.id)), [&id]);
+            world.pass_ms(600_000).await;
+            assert_ne!(repeat_request(&hosts[1]).await.expect("all is well"), id);
+        });
+    }
+}

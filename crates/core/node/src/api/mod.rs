@@ -33,6 +33,7 @@ mod search;
 mod secrets;
 mod status;
 mod token_makers;
+mod token_requests;
 pub(crate) mod tokens;
 mod volumes;
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use roost_fence::log::{Log, Tail};
+use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::project::ProjectLife;
 use roost_fence::record::{Record, State, Token};
 use roost_gossip::Status;
@@ -82,6 +82,17 @@ impl Node {
     /// Records a new token, durably. Its `id` has never been used before, and is qualified with its
     /// project if it has one.
     pub async fn create_token(&self, token: TokenInfo, machines: Vec<(Name, Life)>) -> Result<()> {
+        // Only a reconciler that gave up waiting for this birth can have taken its place.
+        let late = |Fenced| Code::Unavailable.because("the bucket was too slow");
+        self.record_token(token, machines).await?.map_err(late)
+    }
+
+    /// The same, but it is fenced if the token's log has been begun already.
+    pub(super) async fn record_token(
+        &self,
+        token: TokenInfo,
+        machines: Vec<(Name, Life)>,
+    ) -> Result<Result<(), Fenced>> {
         self.check_room_for_token()?;
         let (id, maker) = (token.id.clone(), self.token.clone());
         let is_projects = machines.is_empty();
@@ -92,10 +103,10 @@ impl Node {
             Box::pin(self.list_sources_before_a_key(&project)).await?;
         }
         let life = record.life();
-        create.await?;
+        let created = create.await?;
         // A delete of the project that has begun meanwhile may have missed this token.
         let refusal = match self.open_project(&project).await {
-            Ok(now) if now.life() == life => return Ok(()),
+            Ok(now) if now.life() == life => return Ok(created),
             Ok(_) => Code::Unavailable.because(format!("project {project} has been made anew")),
             Err(refusal) => refusal,
         };
@@ -319,22 +330,15 @@ async fn create_token(
     token: TokenInfo,
     machines: Vec<(Name, Life)>,
     maker: Option<Name>,
-) -> Result<()> {
-    let (log, expires_unix_ms) =
-        (local.fence.log(LogName::token(&token.id)), token.expires_unix_ms);
-    let (machines, lives) = machines.into_iter().unzip();
+) -> Result<Result<(), Fenced>> {
+    let (log, (machines, lives)) =
+        (local.fence.log(LogName::token(&token.id)), machines.into_iter().unzip());
     let state = |birth| {
-        State::Token(Box::new(Token {
-            maker,
-            lives,
-            ..Token::new(birth, machines, expires_unix_ms)
-        }))
+        let token = Token::new(birth, machines, token.expires_unix_ms);
+        State::Token(Box::new(Token { maker, lives, ..token }))
     };
-    // Only a reconciler that gave up waiting for this birth can have taken its place.
-    let writer = log.claim_for_birth(None, state, Class::Waiting).await?;
-    let writer = writer.map_err(|_| Code::Unavailable.because("the bucket was too slow"))?;
-    local.gossip().publish(writer.last().row(log.name()));
-    Ok(())
+    let claimed = log.claim_for_birth(None, state, Class::Waiting).await?;
+    Ok(claimed.map(|writer| local.gossip().publish(writer.last().row(log.name()))))
 }
 
 /// Takes a token that has expired off the record.

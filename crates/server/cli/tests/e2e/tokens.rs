@@ -363,16 +363,68 @@ async fn the_operators_token_is_rotated_in_three_passes_and_every_host_takes_the
     }
 }
 
+fn keyed(key: &str, body: Value) -> Request {
+    post("/v1/tokens").json(&body).header("idempotency-key", key)
+}
+
 /// W1522.
 #[tokio::test]
-#[should_panic(expected = "the repeat has made a second token")]
-async fn known_bug_a_tokens_create_that_is_repeated_with_its_key_gets_the_first_answer() {
+async fn a_tokens_create_that_is_repeated_with_its_key_gets_the_first_answer_while_that_stands() {
     let lab = Lab::start(2).await;
-    let new =
-        post("/v1/tokens").json(&json!({"machines": ["vole"]})).header("idempotency-key", "k");
-    let first: Value = lab.client(0).call_json(&new).await.unwrap();
-    let again: Value = lab.client(1).call_json(&new).await.unwrap();
-    assert_eq!(again["id"], first["id"], "the repeat has made a second token");
+    let operator = lab.client(0);
+    let acme = crate::projects::project(&operator, "acme", json!({})).await;
+    let made: Value = operator.call_json(&keyed("k", json!({"project": "acme"}))).await.unwrap();
+    let acmes = made["token"].as_str().unwrap();
+    acme.make("pup").await;
+    for (caller, body) in [
+        (&*lab.spec().token, json!({"machines": ["vole"]})),
+        (&*lab.spec().token, json!({"project": "acme", "expires_in_s": 60})),
+        (acmes, json!({"machines": ["pup"]})),
+    ] {
+        let make = async |host: usize, key| -> Value {
+            let client = lab.client(host % 2).with_token(caller);
+            client.call_json(&keyed(key, body.clone())).await.unwrap()
+        };
+        let raced = join_all((0..8).map(|host| make(host, "k"))).await;
+        let first = &raced[0];
+        assert!(raced.iter().all(|it| it == first), "{raced:?}");
+        assert_eq!(make(1, "k").await, *first);
+        assert_ne!(make(0, "other").await["id"], first["id"]);
+        let status = async |made: &Value| {
+            status_with(&operator, made["token"].as_str().unwrap(), &get("/v1/hosts")).await
+        };
+        assert_eq!(status(first).await, 403);
+
+        revoke(&operator, first["id"].as_str().unwrap()).await;
+        let next = make(1, "k").await;
+        assert_eq!((status(first).await, status(&next).await), (401, 403));
+        assert_eq!(make(0, "k").await, next);
+        crate::vault::demand_absent(&lab, &next["token"].as_str().unwrap()[8..40]).await;
+    }
+    until("two of each are left", async || listed(&operator).await.len() == 8).await;
+    crate::harness::processes::succeeds(&mut lab.on_bucket(&["fsck"])).await;
+}
+
+#[tokio::test]
+async fn a_repeat_is_the_same_callers_same_request_and_opens_no_later_machine() {
+    let lab = Lab::start(1).await;
+    let operator = lab.client(0);
+    let one = crate::projects::project(&operator, "acme", json!({})).await;
+    let other = crate::vault::another_token(&operator, "acme").await;
+    one.make("vole").await;
+    let make = async |client: &Client, life_s: u64| -> Value {
+        let body = json!({"machines": ["vole"], "expires_in_s": life_s});
+        client.call_json(&keyed("k", body)).await.unwrap()
+    };
+    let first = make(&one, 600).await;
+    for made in [make(&other, 600).await, make(&operator, 600).await, make(&one, 601).await] {
+        assert_ne!(made["id"], first["id"]);
+    }
+    one.delete("vole").await.unwrap();
+    assert_eq!(make(&one, 600).await, first);
+    one.make("vole").await;
+    assert_eq!(make(&one, 600).await, first);
+    assert_ne!(status_with(&operator, first["token"].as_str().unwrap(), &visit("vole")).await, 200);
 }
 
 #[tokio::test]

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use http::{HeaderMap, StatusCode};
+use roost_fence::record::TokenTerms;
 use roost_node::TokenInfo;
 use roost_types::{Code, Name};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{InPath, Input, Page, ProjectCall, Reply, bad, bearer};
+use super::extract::{IdempotencyKey, InPath, Input, Page, ProjectCall, Reply, bad, bearer};
+use crate::auth::TokenRequest;
 use crate::error::ErrorBody;
 
 const DEFAULT_LIFE_S: u32 = 86_400;
@@ -43,7 +45,7 @@ struct Label(#[expect(dead_code, reason = "it only describes a `Name`")] String)
 pub struct Token {
     /// What to revoke it by. It is no secret.
     id: String,
-    /// The secret. Only the call that made it tells it, and it is kept nowhere.
+    /// The secret. Only the call that made it tells it, or a repeat of that call, and it is kept nowhere.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     token: Option<String>,
@@ -95,13 +97,14 @@ pub struct Identified {
 
 /// Make a token for some machines, or for a project
 #[utoipa::path(post, path = "/v1/tokens", operation_id = "create_token", tag = "tokens",
-    request_body = NewToken,
+    params(IdempotencyKey), request_body = NewToken,
     responses((status = 201, description = "It is durable, and good on every host", body = Token),
         (status = 422, description = "Both `machines` and `project` were given, or neither", body = ErrorBody)))]
 pub async fn create(
     State(api): State<Arc<Api>>,
     call: ProjectCall,
     headers: HeaderMap,
+    IdempotencyKey(key): IdempotencyKey,
     Input(NewToken { machines, project, expires_in_s }): Input<NewToken>,
 ) -> Reply<(StatusCode, Json<Token>)> {
     if machines.as_ref().is_some_and(Vec::is_empty) || expires_in_s == Some(0) {
@@ -120,14 +123,18 @@ pub async fn create(
     machines.iter().try_for_each(Name::validate_unqualified)?;
     let life_ms = u64::from(expires_in_s.unwrap_or(DEFAULT_LIFE_S)) * 1000;
     api.tokens.check_room(&machines)?;
-    let lives = call.node.lives(&machines, call.node.deadline()).await?;
-    let claimed = Vec::from_iter(machines.iter().cloned().zip(lives));
-    let expires_unix_ms = call.node.unix_time_ms() + life_ms;
-    let (info, secret) = match bearer(&headers).and_then(|token| api.tokens.info(token)) {
-        Some(maker) => api.tokens.mint_under(maker, claimed.clone(), expires_unix_ms)?,
-        None => api.tokens.mint(project, claimed.clone(), expires_unix_ms)?,
+    let (bearer, asked) = (bearer(&headers), serde_json::json!([key, machines, project, life_ms]));
+    let request = key.and(bearer).map(|bearer| TokenRequest::new(bearer, &asked));
+    let mint = |terms: &TokenTerms| {
+        let secret = request.as_ref().map_or_else(rand::random, |it| it.secret(terms.salt));
+        let claimed = machines.iter().cloned().zip(terms.lives.iter().copied()).collect();
+        match bearer.and_then(|token| api.tokens.info(token)) {
+            Some(maker) => api.tokens.mint_under(secret, maker, claimed, terms.expires_unix_ms),
+            None => api.tokens.mint(secret, project.clone(), claimed, terms.expires_unix_ms),
+        }
     };
-    call.node.create_token(info.clone(), claimed).await?;
+    let name = request.as_ref().map(TokenRequest::name);
+    let (info, secret) = call.node.make_token(name.as_ref(), &machines, life_ms, mint).await?;
     tracing::info!(id = %info.id, ?machines, "made a token");
     Ok((StatusCode::CREATED, Json(Token { token: Some(secret), machines, ..info.into() })))
 }

@@ -17,6 +17,7 @@
 mod access;
 mod links;
 mod redact;
+mod repeats;
 mod source;
 
 use std::sync::OnceLock;
@@ -29,6 +30,7 @@ use roost_types::{Code, Encrypted, Env, Epoch, Error, Instant, Life, Name, Proje
 use serde::{Deserialize, Serialize};
 
 pub use self::links::Link;
+pub use self::repeats::TokenRequest;
 pub use self::source::Source;
 
 const PREFIX: &str = "e2b_";
@@ -288,19 +290,19 @@ impl Tokens {
     /// Refuses names that cannot fit in one token, before anything is looked up about them.
     pub fn check_room(&self, machines: &[Name]) -> Result<()> {
         let machines = machines.iter().map(|name| (name.clone(), Life(Epoch::default())));
-        self.mint(None, machines.collect(), 0).map(drop)
+        self.mint([0; 16], None, machines.collect(), 0).map(drop)
     }
 
     /// A new token for `machines`, or with none for all of `project`. It is good once the node has
     /// recorded it.
     pub fn mint(
         &self,
+        secret: [u8; 16],
         project: Option<Name>,
         machines: Vec<(Name, Life)>,
         expires_unix_ms: u64,
     ) -> Result<(TokenInfo, String)> {
         project.as_ref().map_or(Ok(()), Name::validate_for_project)?;
-        let secret = rand::random();
         let claims = match project {
             Some(project) => Claims::Project { secret, expires_unix_ms, machines, project },
             None => Claims::Machines { secret, expires_unix_ms, machines },
@@ -316,13 +318,19 @@ impl Tokens {
     /// The same, for `machines` of the project whose token is `maker`. It ends with that token.
     pub fn mint_under(
         &self,
+        secret: [u8; 16],
         maker: TokenInfo,
         mut machines: Vec<(Name, Life)>,
         expires_unix_ms: u64,
     ) -> Result<(TokenInfo, String)> {
         machines.push((maker.id.clone(), Life(Epoch::default())));
         // It expires just before its maker, which the search for a URL's signer thus tries first.
-        self.mint(maker.id.project(), machines, expires_unix_ms.min(maker.expires_unix_ms - 1))
+        self.mint(
+            secret,
+            maker.id.project(),
+            machines,
+            expires_unix_ms.min(maker.expires_unix_ms - 1),
+        )
     }
 
     /// The keys that may have tagged `claims`.
@@ -398,7 +406,9 @@ mod tests {
     use super::*;
 
     fn minted(tokens: &Tokens) -> (TokenInfo, String) {
-        tokens.mint(None, vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7).unwrap()
+        tokens
+            .mint(rand::random(), None, vec![("vole".parse().unwrap(), Life(Epoch(1)))], 7)
+            .unwrap()
     }
 
     fn in_fleet(operator: &str, fleet_id: &str, prefix: &str) -> Tokens {
