@@ -34,3 +34,4 @@ In the simulator, `a_machine_whose_save_a_full_store_refuses_can_be_deleted` and
 ## Cost
 
 A delete that meets no slow entry costs no more than before.
+The commit of a reboot, a recovery or a move is still awaited, which is [H1780](H1780-delete-waits-behind-a-refused-reboot.md).
