@@ -8,6 +8,7 @@ import bisect, collections, functools, itertools, json, sys
 
 INF = float("inf")
 LEASE, SLACK = 2.4, 0.5  # The shortest term that the documents name, and what a busy client may add to a time.
+HAND_OVER_S = 8  # How long a host that has returned is given, with no other fault, to hand its guests over.
 STALLS = {"stop", "guest_stop", "outage", "cut_bucket", "flaky", "starve", "split", "slow_link", "narrow_link", "listings", "cache_stall"}
 SLOW_SAVES = {"flaky", "starve", "slow_link", "narrow_link"}  # A save may be slow and yet be making progress.
 HARMLESS = {"start", "clock", "cache_full"}  # These excuse no refusal.
@@ -46,6 +47,11 @@ def cells(op):
 
 def seen(op):
     return [((op.space, op.page + i), seed) for i, seed in enumerate(op.seeds or ())]
+
+
+def superseded(checkpoint: str | None) -> int | None:
+    """The epoch whose guest that is, if Roost made the checkpoint for a silent host."""
+    return int(checkpoint.removeprefix("superseded-")) if checkpoint and checkpoint.startswith("superseded-") else None
 
 
 def precedes(a, b):
@@ -221,12 +227,43 @@ class Judge:
 
     def saved(self, op, epoch):
         """The origin of an epoch that a restore or a fork began."""
+        if old := self.epoch.get((op.parent or op.name, superseded(op.checkpoint))):
+            return self.set_aside(old, op)
         made = [x for x in self.of(op.parent or op.name, "checkpoint") if x.ok and not x.repeats and x.json["id"] == op.checkpoint and x.sent < op.until]
         windows = [Window(self.epoch[x.name, x.epoch], x.sent, x.done) for x in made or [op.source] if x] or \
             [Window(other, op.sent, op.until) for other in self.epochs.get(op.parent, ()) if other.opens < op.until and other.closes > op.sent]
         boots = op.parent and any(w.epoch.volume for w in windows)
         may_boot = boots or any(self.blank(w.epoch, w.since) or self.changed(epoch, w.since, "volume") for w in windows)
         return Origin(op.op, windows, [] if boots else windows, may_boot)
+
+    def set_aside(self, old: Epoch, op: Line) -> Origin:
+        """A silent host's guest has all that it acknowledged. Only its own death or a later write to its volume costs it its memory."""
+        end, boots = [Window(old, INF, INF)], op.parent and old.volume
+        later = (x for x in self.of(old.name, "work", "put") if x.sent < op.until and (x.epoch > old.number if x.ok else x.until > old.last))
+        died = any(f.name == old.name for f in self.during(old.opens, op.until, {"guest_kill"}))
+        may_boot = boots or died or self.blank(old, INF) or any(cell[0] == "volume" for x in later for cell in cells(x))
+        return Origin("set-aside", end, [] if boots else end, may_boot)
+
+    def was_taken(self, id: str, life: list[Epoch], op: Line) -> bool:
+        """Whether the checkpoint may be the guest of an earlier epoch of this machine, whose host fell silent."""
+        if not (number := superseded(id)) or not life[0].number <= number < op.epoch:
+            return False
+        old = max((epoch for epoch in life if epoch.number <= number), key=lambda epoch: epoch.number)
+        host = int(min(old.hosts)[1:]) if old.hosts and old.number == number else None  # No client may have seen that epoch.
+        return bool(self.during(old.alive - 3, min(old.closes, op.done), {"stop", "cut_bucket", "flaky"}, host))
+
+    @functools.cache
+    def must_be_kept(self, old: Epoch) -> float:
+        """If a stop alone has cost this epoch state, the time from which its guest must be a checkpoint."""
+        new = old.after
+        if not new or new.life is not old.life or new.number > old.number + 1 or not old.visits or not new.points or len(self.origins(new)) != 2:
+            return INF
+        faults = self.during(old.alive - 1, new.first)
+        if [f.fault for f in faults] != ["stop"] or self.during(faults[0].end + 1e-6, faults[0].end + HAND_OVER_S):
+            return INF
+        asked = any(op.sent < new.first and op.until > old.last for op in self.of(old.name, "restore", "reboot", "delete"))
+        pages = {cell: seed for cell, seed in new.start.items() if cell[0] != "volume"}
+        return faults[0].end + HAND_OVER_S if not asked and self.fits(Window(old, INF, INF), pages, new, new.boot, new.counter) else INF
 
     def after_crash(self, epoch):
         """The moments that a crash may go back to, and whether memory may be gone."""
@@ -395,7 +432,13 @@ class Judge:
             mine = {x.json["id"]: x for x in made if self.epoch[name, x.epoch].life is life}
             if op.ok:
                 shown = {row["id"] for row in op.json["checkpoints"]} if op.op == "checkpoints" else {op.checkpoint}
-                strange = len(shown - set(mine)) > sum(x.unknown and x.sent < op.done for x in self.of(name, "checkpoint"))
+                aside = {id for id in shown if superseded(id)}
+                for id in aside:
+                    self.expect("set-aside", self.was_taken(id, life, op), "no silent host had that guest", id, op)
+                for old in life if op.op == "checkpoints" and len(aside) < 4 else ():
+                    if op.sent > self.must_be_kept(old) and not drops[id := f"superseded-{old.number}"]:
+                        self.expect("set-aside", id in shown, "a silent host's guest was not kept", old, op)
+                strange = len(shown - set(mine) - aside) > sum(x.unknown and x.sent < op.done for x in self.of(name, "checkpoint"))
                 self.expect("checkpoint-kept", not strange and not any(drop.ok and drop.done < op.sent for id in shown for drop in drops[id]), "it should be gone", op)
             for id, x in mine.items():
                 if op.ok and op.op == "checkpoints" or op.status == 404 and op.checkpoint == id:

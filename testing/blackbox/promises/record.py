@@ -5,6 +5,7 @@ The history has one JSON object on each line: a client's `op` with its answer, a
 Every write has a seed of its own, so a page that is read back names the write that it came from (0: none, -1: junk).
 """
 import argparse, functools, importlib, itertools, multiprocessing, re, socket, struct
+from collections.abc import Callable
 from faults import Faults
 from rig import *
 
@@ -31,7 +32,7 @@ MIXES = {  # name: (faults at once, pause between them in seconds, faults)
     "rolling": (1, 3, "roll"), "rolling-crashes": (1, 2, "roll roll roll kill power minority"),
     "zones": (1, 10, "zone_silent zone_silent zone_cut_off zone_cut_off zone_split"),
     "restarts": (1, 3, "restart restart_spoilt restart_spoilt restart_killed restart_killed_and_spoilt"),
-    "in-place": (1, 3, "upgrade upgrade failed_upgrade"),
+    "silent": (1, 12, "stop_long"), "in-place": (1, 3, "upgrade upgrade failed_upgrade"),
     "short-of-cpu": (1, 4, "starve_hard"), "all-short-of-cpu": (1, 8, "starve_all")}
 
 
@@ -104,6 +105,7 @@ class Family:
         self.volume = f"v{number}" if self.kind == "volume" else None
         self.names = [f"a{number}", f"b{number}"] if self.volume else [f"{self.kind}{number}"]
         self.name, self.epoch, self.checkpoints, self.tokens, self.again = self.names[0], 0, [], [], []
+        self.visited = set()  # The names and epochs of the guests that have answered.
         self.lock, self.room, self.versions = threading.Lock(), threading.Semaphore(8), itertools.count(1000 + number * 400)
         self.spaces = ["memory", "disk"] + ["volume"] * bool(self.volume)
         self.weights = [1, random.choice([0.03, 0.3, 1]), random.choice([0.03, 0.3, 1])][:len(self.spaces)]
@@ -115,7 +117,9 @@ class Family:
 
     def visit(self, op, *arguments, **facts):
         """A request to the guest. Whoever first sees a new epoch reads everything back."""
-        if (reply := send(op, self.name, *arguments, **facts)).epoch > self.epoch:
+        if (reply := send(op, name := self.name, *arguments, **facts)).status == 200:
+            self.visited.add((name, reply.epoch))
+        if reply.epoch > self.epoch:
             self.epoch = reply.epoch
             self.read_back(send)
 
@@ -183,6 +187,13 @@ class Family:
         while len(self.checkpoints) > 3:
             old = self.checkpoints.pop(0)
             self.call("drop", "DELETE", f"/checkpoints/{old}", checkpoint=old)
+
+    def list_checkpoints(self, how: Callable = send) -> None:
+        """The guest that a silent host had is then restored, forked and deleted as any checkpoint is."""
+        if (reply := self.call("checkpoints", "GET", "/checkpoints", how=how)).status == 200:
+            for id in (row["id"] for row in reply.json["checkpoints"] if row["id"].startswith("superseded-")):
+                if (self.name, int(id.removeprefix("superseded-"))) in self.visited and id not in self.checkpoints:
+                    self.checkpoints.append(id)
 
     def restore(self, id=None, how=send):
         if id := id or random.choice(self.checkpoints or [None]):
@@ -253,7 +264,7 @@ class Family:
                    (1, lambda: send("get", self.name, "GET", "/", token="", bearer="none")), (0.3, self.stream)]
         calls = [(2, lambda: self.call("suspend", "POST", "/suspend")), (2, lambda: self.call("flush", "POST", "/flush")),
                  (0.5, lambda: self.call("wake", "POST", "/wake")), (0.4, lambda: self.call("reboot", "POST", "/reboot")),
-                 (1.5, self.checkpoint), (0.6, self.restore), (0.5, lambda: self.call("checkpoints", "GET", "/checkpoints")),
+                 (1.5, self.checkpoint), (0.6, self.restore), (0.5, self.list_checkpoints),
                  (1, self.patch), (0.5 * bool(self.volume), lambda: send("attached", self.volume, "GET", f"/v1/volumes/{self.volume}")),
                  (20 if not self.again else 1.5 if self.kind == "fork" else 0.4, self.renew)]
         weights, choices = zip(*actions, *[(weight * ARGS.calls, call) for weight, call in calls if self.kind != "steady"])
@@ -264,7 +275,7 @@ class Family:
 
     def audit(self):
         self.read_back(insist), [again() for again in self.again]
-        self.call("status", "GET", how=insist), self.call("checkpoints", "GET", "/checkpoints", how=insist)
+        self.call("status", "GET", how=insist), self.list_checkpoints(insist)
         for name, token in self.tokens:
             insist("get", name, "GET", "/", token=token["token"], bearer=token["id"])
         for id in list(self.checkpoints):
