@@ -12,6 +12,7 @@
 //! | `lease` | `roost_fence::{lease, watch, takeover}`, `roost_host::process::crash_monitor` |
 //! | `host::arrival` | `roost_node::machine::{create, takeover, volume_claim}`, `roost_fence::{claim, index, fork}` |
 //! | `host::owner` | `roost_node::machine::{owner, log_writer, disks}` |
+//! | `host::superseded` | `roost_node::machine::superseded` |
 //! | `host::collect` | `roost_node::{gc, background::shares, reconcile::garbage}` |
 //!
 //! The model shares no code with those. Whoever changes the order of their calls to the bucket

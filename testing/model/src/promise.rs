@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::host::Host;
+use crate::host::{Host, SetAside};
 use crate::record::{Birth, Deeds, Machine, Name, Record, Share, State};
 use crate::{Fleet, Safeguard, World};
 
@@ -24,6 +24,13 @@ pub struct Ledger {
     pub refused_a_birth_that_landed: bool,
     pub refused_the_owners_volume: bool,
     pub killed_needlessly: bool,
+    /// The latest guest that a host offers to its machine's owner.
+    pub set_aside: Option<SetAside>,
+    /// The latest epoch of which anybody has seen an effect.
+    pub seen_epoch: u8,
+    pub has_kept_superseded: bool,
+    pub has_taken_back: bool,
+    pub undid_what_was_seen: bool,
 }
 
 impl Ledger {
@@ -50,6 +57,8 @@ pub enum Promise {
     OwnerKeepsItsVolume,
     /// A second claim is refused only if another host has written to the log.
     NoNeedlessKill,
+    /// An owner restores a superseded guest unasked only if nobody has seen a later epoch.
+    NothingSeenIsUndone,
     /// Memory is resumed only with the root disk and the volume that it was saved with.
     MemoryOnlyWithItsDisks,
     /// A thaw gives what a resume of the owner's last commit would, in the epoch of the freeze.
@@ -68,12 +77,13 @@ pub enum Promise {
 
 impl Promise {
     pub(crate) const ON_ANSWERS: [Self; 2] = [Self::OneAnsweringOwner, Self::NoStaleAnswer];
-    pub(crate) const ON_STORED_DATA: [Self; 11] = [
+    pub(crate) const ON_STORED_DATA: [Self; 12] = [
         Self::NothingAcknowledgedIsLost,
         Self::NoNeededPackIsDeleted,
         Self::OneMachinePerVolume,
         Self::OwnerKeepsItsVolume,
         Self::NoNeedlessKill,
+        Self::NothingSeenIsUndone,
         Self::MemoryOnlyWithItsDisks,
         Self::ThawIsAResume,
         Self::RefusedCreateHadNoEffect,
@@ -113,6 +123,11 @@ impl Promise {
             Self::NoNeedlessKill => Property::always("no needless kill", |_, fleet: &Fleet| {
                 !fleet.ledger.killed_needlessly
             }),
+            Self::NothingSeenIsUndone => {
+                Property::always("nothing seen is undone", |_, fleet: &Fleet| {
+                    !fleet.ledger.undid_what_was_seen
+                })
+            }
             Self::MemoryOnlyWithItsDisks => {
                 Property::always("memory only with its disks", |_, fleet: &Fleet| {
                     !fleet.ledger.resumed_with_other_disks
@@ -208,6 +223,10 @@ pub enum Sight {
     Rescue,
     /// A guest answers after its machine and its volume have been claimed again.
     KeptGuest,
+    /// A guest whose machine was taken has become a checkpoint.
+    KeptSuperseded,
+    /// Such a guest has been restored unasked.
+    TakenBack,
     /// A guest has been thawed.
     Thawed,
     /// A capture has been committed after a later root disk.
@@ -249,6 +268,8 @@ impl Sight {
                 })
             }),
             Self::KeptGuest => ("a guest that is kept", has_kept_guest),
+            Self::KeptSuperseded => ("a superseded guest", |_, it| it.ledger.has_kept_superseded),
+            Self::TakenBack => ("a guest that is taken back", |_, it| it.ledger.has_taken_back),
             Self::Thawed => ("a thaw", |_, fleet| fleet.ledger.has_thawed),
             Self::Overtaken => ("an overtaken capture", |_, fleet| fleet.ledger.has_overtaken),
             Self::TwoOwners => ("two owners", |world, fleet| !one_answering_owner(world, fleet)),

@@ -72,6 +72,12 @@ pub struct Machine {
     pub origin: Option<Key>,
     /// A root disk that has been staged, and the one of a capture whose memory is being uploaded.
     pub held: [Option<Key>; 2],
+    /// The epoch of a guest that its host may yet hand over, and what that pages from.
+    pub awaited: Option<(u8, Snapshot)>,
+    /// The epoch of the guest in `checkpoint`, if that was handed over.
+    pub superseded: Option<u8>,
+    /// As of the last release or claim, nobody had seen anything of the epochs after this one.
+    pub unseen_since: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -174,7 +180,8 @@ impl Record {
     /// Every pack that what lives here refers to.
     pub fn packs(&self) -> impl Iterator<Item = Key> + use<> {
         let snapshots = self.machine().into_iter().flat_map(|machine| {
-            [Some(machine.saved), machine.checkpoint, machine.share.map(|share| share.snapshot)]
+            let (shared, awaited) = (machine.share.map(|it| it.snapshot), machine.awaited);
+            [Some(machine.saved), machine.checkpoint, shared, awaited.map(|it| it.1)]
         });
         let held = self.machine().into_iter().flat_map(|machine| machine.held);
         let data = self.volume().and_then(|volume| volume.data);

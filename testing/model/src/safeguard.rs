@@ -103,6 +103,17 @@ pub enum Safeguard {
     /// A frozen guest is killed when its host ends the epoch, or loses the machine.
     FrozenGuestEnds,
 
+    /// A claim keeps the packs that the last owner's guest pages from.
+    HoldTheTakenGuestsPacks,
+    /// That guest is committed only while the record still has those.
+    KeepOnlyWhileAwaited,
+    /// Its memory is handed over only if all its writes to the volume are durable.
+    SetAsideOnlyDurableMemory,
+    /// It is restored unasked only if nothing has been seen of a later epoch.
+    RestoreOnlyIfUnseen,
+    /// An owner that was lost may have shown something, though it wrote nothing.
+    UnseenEndsWithItsOwner,
+
     /// A pack is deleted only after the commit that drops it has landed.
     CommitThenDelete,
     /// A fork never deletes an ancestor's pack.

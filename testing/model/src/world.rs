@@ -54,6 +54,16 @@ pub enum Op {
     Restore,
     /// Go back to its saved state.
     LoseGuest,
+    /// Let an answer or a packet of its guest out.
+    Answer,
+    /// Capture the guest of a machine that another host has taken, and let go of the machine.
+    SetAside,
+    /// Commit that guest as the checkpoint.
+    Keep,
+    /// Restore that checkpoint unasked.
+    TakeBack,
+    /// Stop keeping packs for a guest that has not come.
+    StopAwaiting,
     /// Leave it without an owner.
     Release,
     /// Put its tombstone.
@@ -126,6 +136,8 @@ pub struct World {
     pub redacts: bool,
     /// Whether a listing of a log may span other steps, and so be of no one instant.
     pub has_slow_listings: bool,
+    /// Whether a claim keeps packs for the last owner's guest. Without [`Op::SetAside`] that only adds states.
+    pub keeps_superseded_guests: bool,
     /// How many writes of entries may time out.
     pub timeouts: u8,
     /// What must be seen to happen.

@@ -51,6 +51,8 @@ impl Turn<'_> {
             owner: Some(self.incarnation()),
             saved: machine.saved.usable(),
             held: [None; 2],
+            awaited: self.awaited_after(tail, machine),
+            unseen_since: self.unseen_after(tail, machine),
             ..machine
         };
         let mut claim =
@@ -79,6 +81,9 @@ impl Turn<'_> {
             share: None,
             held: [None; 2],
             origin: share.map(|share| share.id),
+            awaited: None,
+            superseded: None,
+            unseen_since: None,
         });
         Some(match (op, share) {
             (_, Some(_)) if self.world.upholds(Safeguard::PinThenCheck) => Task::Pinning(birth),

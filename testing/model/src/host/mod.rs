@@ -5,7 +5,9 @@
 mod arrival;
 mod collect;
 mod owner;
+mod superseded;
 
+pub use self::superseded::SetAside;
 use crate::bucket::{Bucket, Pin, Read, Write, insert};
 use crate::promise::Ledger;
 use crate::record::{Birth, Deeds, HostId, Key, Machine, Name, Record, Resume};
@@ -33,6 +35,8 @@ pub struct Host {
     pub staged_disk: Option<Key>,
     /// The terms of a capture whose memory is still being uploaded. They name its root disk.
     pub capture: Option<Resume>,
+    /// It knows that nobody has seen anything of the epochs after this one.
+    pub unseen_since: Option<u8>,
 }
 
 /// A volume that has been claimed. Its commits go on beside the host's task.
@@ -246,6 +250,7 @@ impl<'a> Turn<'a> {
         match then {
             AfterWrite::TookOver | AfterWrite::Born => {
                 self.sweep(&record);
+                self.took_over(record);
                 self.host.owned = Some(record);
                 return self.wake();
             }

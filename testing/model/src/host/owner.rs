@@ -75,6 +75,11 @@ impl Turn<'_> {
                 machine.share = Some(Share { id: entry, open: true, snapshot });
             }
             Op::CloseShare => machine.share.as_mut().filter(|share| share.open)?.open = false,
+            Op::Answer if self.host.is_open => return self.show_effect().map(|()| Task::Idle),
+            Op::SetAside => return self.set_aside(last, machine),
+            Op::Keep => return self.keep(last, machine),
+            Op::TakeBack => return self.take_back(machine),
+            Op::StopAwaiting => drop(machine.awaited.take()?),
             Op::Reclaim => return self.reclaim(last, machine),
             Op::DropShare => return self.drop_share(last),
             Op::NarrowPin => return self.narrow_own_pin(last),
@@ -82,7 +87,8 @@ impl Turn<'_> {
             Op::LoseGuest => return self.go_back(Machine { saved: saved.usable(), ..machine }),
             Op::Restore => return self.go_back(Machine { saved: machine.checkpoint?, ..machine }),
             Op::Release => {
-                let released = Machine { owner: None, held: [None; 2], ..machine };
+                let unseen_since = self.host.unseen_since;
+                let released = Machine { owner: None, held: [None; 2], unseen_since, ..machine };
                 return self.resign(State::Machine(released));
             }
             Op::Delete => return self.resign(State::Tombstone(Some(machine))),
@@ -173,7 +179,7 @@ impl Turn<'_> {
         self.host.frozen.take_if(|_| self.world.upholds(Safeguard::FrozenGuestEnds));
     }
 
-    fn go_back(&mut self, machine: Machine) -> Option<Task> {
+    pub(super) fn go_back(&mut self, machine: Machine) -> Option<Task> {
         self.stop_answering();
         let mut entry = self.entry(machine)?;
         entry.epoch += 1;
@@ -243,7 +249,7 @@ impl Turn<'_> {
     }
 
     pub(super) fn let_go(&mut self) {
-        (self.host.owned, self.host.is_open) = (None, false);
+        (self.host.owned, self.host.is_open, self.host.unseen_since) = (None, false, None);
         (self.host.staged_disk, self.host.capture) = (None, None);
         self.end_frozen_guest();
         if let Some(commit) = self.host.volume.take().and_then(|volume| volume.commit) {

@@ -23,6 +23,8 @@ every_promise_holds! {
     failover,
     second_claim,
     second_claims_and_collection,
+    superseded_guests,
+    superseded_guests_and_later_owners,
     disks_that_go_ahead,
     paused_guests,
     paused_guests_and_epochs,
@@ -133,6 +135,12 @@ without! {
     ending_a_frozen_guest: FrozenGuestEnds in paused_guests_and_epochs breaks ThawIsAResume;
     ending_a_frozen_guest_at_a_second_claim: FrozenGuestEnds in paused_guests breaks ThawIsAResume;
     the_lease_check_after_a_thaw: LeaseCheck in paused_guests breaks NoStaleAnswer;
+
+    holding_a_taken_guests_packs: HoldTheTakenGuestsPacks in superseded_guests breaks NoNeededPackIsDeleted;
+    keeping_only_what_is_awaited: KeepOnlyWhileAwaited in superseded_guests breaks NoNeededPackIsDeleted;
+    a_superseded_guests_durable_volume: SetAsideOnlyDurableMemory in superseded_guests breaks MemoryOnlyWithItsDisks;
+    watching_for_a_first_effect: RestoreOnlyIfUnseen in superseded_guests breaks NothingSeenIsUndone;
+    doubting_a_lost_owner: UnseenEndsWithItsOwner in superseded_guests_and_later_owners breaks NothingSeenIsUndone;
 
     committing_before_deleting: CommitThenDelete in rival_takers breaks NoNeededPackIsDeleted;
     deleting_only_own_packs: DeleteOnlyOwnPacks in a_fork_grows_up breaks NoNeededPackIsDeleted;

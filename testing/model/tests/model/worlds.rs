@@ -17,6 +17,7 @@ fn world(hosts: &[Role], sights: &'static [Sight]) -> World {
         has_shortcuts: false,
         redacts: false,
         has_slow_listings: false,
+        keeps_superseded_guests: false,
         timeouts: 1,
         sights,
         without: None,
@@ -70,6 +71,26 @@ pub fn second_claims_and_collection() -> World {
         host(B, &[], 1, &[CreateWithVolume]),
     ];
     world(&hosts, &[KeptGuest, DoomedClaim, LateWrite])
+}
+
+/// A guest is set aside with writes to its volume in doubt, while its taker writes, commits and collects.
+pub fn superseded_guests() -> World {
+    let hosts = [
+        host(A, &[CreateWithVolume, Sleep], 2, &[WriteVolume, Sleep, SetAside]),
+        host(A, &[], 5, &[TakeOver, WriteVolume, Answer, Sleep, Keep, TakeBack, StopAwaiting]),
+    ];
+    World { keeps_superseded_guests: true, ..world(&hosts, &[KeptSuperseded, TakenBack]) }
+}
+
+/// Its machine moves, is lost again, or is deleted and made anew before that guest has been kept.
+pub fn superseded_guests_and_later_owners() -> World {
+    let hosts = [
+        host(A, &[Create, Sleep], 1, &[SetAside]),
+        host(A, &[], 4, &[TakeOver, Answer, Keep, Release, Delete, ClearTombstone(A)]),
+        host(A, &[], 3, &[TakeOver, Create, Keep, TakeBack]),
+    ];
+    let sights = &[KeptSuperseded, TakenBack, ReusedName];
+    World { keeps_superseded_guests: true, timeouts: 0, ..world(&hosts, sights) }
 }
 
 /// An owner thaws a guest while its lease ends, and claims the machine again or loses it.
