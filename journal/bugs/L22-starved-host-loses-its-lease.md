@@ -1,7 +1,6 @@
 # L22. A host that was starved of CPU lost its guests' memory
 
-**State:** assumed. It is fixed for a host that has `CAP_SYS_NICE`, which the guide's unit now grants.
-Without that, a host can still be starved so badly that it loses its lease.
+**State:** fixed
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -71,7 +70,6 @@ the bound is not sharp. The reproduction holds on a quiet computer, and may not 
 - `a_host_that_is_about_to_count_as_deadlocked_asks_for_no_longer_wait`
 - `a_host_without_priority_keeps_its_lease_through_waits_of_more_than_a_term`, in the simulator
 - `a_host_without_priority_is_still_replaced_in_time` guards the fix itself: the host is killed, restarted or frozen.
-- `known_bug_a_host_without_priority_loses_no_memory_however_starved` is expected to fail, and shows what remains.
 
 The simulator used to excuse a lost lease once a thread waited 625 ms for a core. Now nearly half its
 seeds give hosts the priority, and then no starvation excuses anything. In the others the wait must be
@@ -145,12 +143,10 @@ The cost is that a host without `CAP_SYS_NICE` whose computer loses its power or
 
 A host could refuse to join without `CAP_SYS_NICE`.
 
-## Known issue
+## The guests are set aside
 
-A host without `CAP_SYS_NICE` that is starved of CPU can lose its lease and its guests' memory, though its witnesses
-wait about 7 s for it, and may not get a new lease while that lasts.
+A process that gets no CPU sends what a stopped one sends, and a stopped one must be replaced in bounded time. So the takeover cannot be prevented. But the memory was lost only
+because the host killed those guests when it ran again. It now hands them over, and each becomes a checkpoint: see [superseded guests](../decisions/superseded-guests.md), which has the cost.
+A machine that was asked for meanwhile still goes back, which [the limits](../../docs/limits.md#faults) say.
 
-A process that gets no CPU sends what a stopped one sends, and a stopped one must be replaced in bounded time.
-
-`known_bug_a_host_without_priority_loses_no_memory_however_starved` shows it.
-What does hold is tested by `a_host_without_priority_that_gets_no_cpu_loses_no_more_than_a_crash_would`.
+`a_host_without_priority_loses_no_memory_however_starved` was expected to fail until then. It used to demand that no machine go back, and now demands that each guest which was taken is kept whole.

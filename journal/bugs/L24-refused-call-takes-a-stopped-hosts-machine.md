@@ -1,6 +1,6 @@
 # L24. A call that was refused took a stopped host's machine, and so ended its guest
 
-**State:** partly fixed
+**State:** fixed
 
 **Found by:** a tester of the core, on `6a99c521`.
 
@@ -131,8 +131,11 @@ its first packet, as well as when the port opens. That keeps `failover`, and spa
 
 So part of this could be fixed, and it is no longer called assumed. That was not tried: a guest that runs with no owner is a new state in the protocol, whose mistakes would give a machine two writers.
 
-## Known issue
+## The guest is set aside, and taken back
 
-If a host is stopped for longer than its lease, a request that needs one of its guests begins the failover, even if it is then refused, as for a closed port or a wake that is late. So can a fork that loses a race for its
-name or the last slot. The machine goes back as after a crash, though its host would have kept it by returning within 20 s. That is against `refusal-no-effect`.
-`testing/blackbox/known-bugs/run L24` shows it.
+A guest with no owner proved needless. The claim stays, and is undone afterwards. The stopped host hands its guest over when it returns, and the new owner restores it if nothing has been seen since,
+as after a refused request. See [superseded guests](../decisions/superseded-guests.md), which has the cost.
+
+A refused request can still start a guest that writes to its volume or sends a packet unasked. That cannot be undone, so the old guest is then only kept as a checkpoint, which [the limits](../../docs/limits.md#faults) say.
+
+`a_guest_is_taken_back_after_a_refused_request_and_kept_as_a_checkpoint_after_a_wake` replaces the script that was expected to fail.

@@ -110,6 +110,18 @@ impl World {
         join_all(self.living(Kind::Machine).into_iter().map(ask)).await;
     }
 
+    /// Demands that each guest whose machine was taken from a living host is soon in a checkpoint.
+    pub async fn demand_guests_kept(&self) {
+        self.until(COLLECT_WITHIN, || self.oracle().unkept_guests().is_empty()).await;
+        let lost = self.oracle().unkept_guests();
+        demand!(
+            self.oracle(),
+            lost.is_empty(),
+            "set-aside",
+            "the guests of {lost:?} were not kept"
+        );
+    }
+
     /// What is in the bucket that should have gone by now, if only the garbage that `is_due` counts.
     fn leftovers(&self, is_due: impl Fn(&PackId) -> bool) -> Vec<String> {
         let oracle = self.oracle();
@@ -143,6 +155,7 @@ impl World {
         self.demand_agreement(AGREE_WITHIN).await;
         self.demand_volumes_listed().await;
         self.demand_answers().await;
+        self.demand_guests_kept().await;
         self.oracle().check_bucket();
         for host in self.hosts() {
             self.oracle().check_frozen_guests(host.process.id());

@@ -118,6 +118,11 @@ impl Space {
         if self.0.background.is_frugal() { space.frugal() } else { space }
     }
 
+    /// Another space of its size, which is all zeros.
+    pub fn emptied(&self) -> Self {
+        Self::open(&self.0.chunks, Manifest::default(), self.pages())
+    }
+
     /// Its size.
     pub fn pages(&self) -> u64 {
         self.0.pages.load(Ordering::Relaxed)

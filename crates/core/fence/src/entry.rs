@@ -3,7 +3,7 @@
 //! The record comes last, so that the pack's offsets are known before the record that names them
 //! is, and so that one short read from the end gets the record without the chunks.
 //!
-//! A record that has a [`Base`] is stored without its machine's checkpoints and shares, and ends
+//! A record that has a [`Base`] is stored without its machine's checkpoints, shares and awaited guests, and ends
 //! with the base in a fixed number of bytes. The first short read therefore always shows the base,
 //! and a reader fetches it at the same time as the rest of a long record.
 
@@ -79,8 +79,9 @@ pub fn base_after(
     format: FleetFormat,
 ) -> Option<Base> {
     let (Some(old), State::Machine(new)) = (last.machine(), state) else { return None };
-    let has_lists = !new.checkpoints.is_empty() || !new.shares.is_empty();
-    if !has_lists || old.checkpoints != new.checkpoints || old.shares != new.shares {
+    let lists = (&new.checkpoints, &new.shares, &new.awaited);
+    let has_lists = !(lists.0.is_empty() && lists.1.is_empty() && lists.2.is_empty());
+    if !has_lists || (&old.checkpoints, &old.shares, &old.awaited) != lists {
         return None;
     }
     last.base.or_else(|| {
@@ -104,7 +105,8 @@ pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
         Some(Base { position, nonce, bytes }) => {
             assert!(!record.is_fence && position < record.position, "a base is an earlier entry");
             let machine = record.machine().expect("only a machine's record has a base").clone();
-            let machine = Machine { checkpoints: Vec::new(), shares: Vec::new(), ..machine };
+            let (checkpoints, shares, awaited) = Default::default();
+            let machine = Machine { checkpoints, shares, awaited, ..machine };
             let mut stored = encode(&Record { state: State::Machine(machine.into()), ..*record });
             let base = [position.generation.into(), position.index, nonce, bytes];
             stored.extend_from_slice(base.map(u64::to_le_bytes).as_flattened());
@@ -204,6 +206,7 @@ mod tests {
         check("log-entry-with-base", Kept::Stored, write_with_base, read);
 
         check_tagged_fields::<Machine>();
+        check_tagged_fields::<record::AwaitedGuest>();
         check_tagged_fields::<record::Snapshot>();
         check_tagged_fields::<record::Resume>();
         check_tagged_fields::<record::Checkpoint>();

@@ -169,6 +169,7 @@ impl Log {
         let base = base.filter(|base| base.nonce == wanted.nonce && base.base.is_none());
         if let Some(State::Machine(base)) = base.map(|base| base.state) {
             (machine.checkpoints, machine.shares) = (base.checkpoints, base.shares);
+            machine.awaited = base.awaited;
             return Ok(Some(record));
         }
         // A base is collected or redacted only after a later entry has let go of it.

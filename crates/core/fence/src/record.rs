@@ -31,12 +31,12 @@ pub struct Record {
     pub epoch: Epoch,
     /// What is there.
     pub state: State,
-    /// The entry that stores its machine's checkpoints and shares, unless this one does.
+    /// The entry that stores its machine's checkpoints, shares and awaited guests, unless this one does.
     #[serde(skip)]
     pub base: Option<Base>,
 }
 
-/// An earlier entry that has the same checkpoints and shares as a later one.
+/// An earlier entry that has the same checkpoints, shares and awaited guests as a later one.
 ///
 /// The later entry names it instead of repeating them, so that what a sleep writes does not grow
 /// with their number. It is kept and dropped like a pack. A base has no base itself, nor has a
@@ -120,6 +120,35 @@ tagged! {
         ignorable awaits_first_call: bool,
         /// If it is one of many forks of one call, the last of them. It keeps its pin until that is born.
         ignorable last_sibling: Option<Box<LastSibling>>,
+        /// The guests that its silent hosts may yet hand over, oldest first. New in format 7.
+        required awaited: Vec<AwaitedGuest>,
+        /// In a release, says that nobody has seen anything of the epochs after that of such a guest.
+        ignorable unseen_since: Option<Epoch>,
+    }
+}
+
+tagged! {
+    /// What is kept for the guest of a host that was silent when its machine was taken.
+    #[derive(Clone, Debug, PartialEq)]
+    pub struct AwaitedGuest {
+        /// The epoch that it ran in.
+        pub epoch: Epoch,
+        /// When to stop waiting for it, by the bucket's clock.
+        pub until_unix_ms: u64,
+        /// The [`Machine::saved`] that it pages from, even after its memory has been withdrawn.
+        pub saved: Snapshot,
+        /// The [`Machine::held`] of that time.
+        pub held: Vec<PackId>,
+    } tagged {
+        /// As much of it as has been committed. This is of no one moment.
+        required arrived: Snapshot,
+    }
+}
+
+impl AwaitedGuest {
+    /// Every pack that it keeps.
+    pub fn packs(&self) -> impl Iterator<Item = PackId> {
+        self.saved.packs().chain(self.arrived.packs()).chain(self.held.iter().cloned())
     }
 }
 
@@ -620,7 +649,8 @@ impl Machine {
 
     /// The packs that it reads itself, or may come to, as opposed to those that it keeps for forks.
     pub fn needed_packs(&self) -> impl Iterator<Item = PackId> {
-        self.snapshots().flat_map(Snapshot::packs).chain(self.held.iter().cloned())
+        let awaited = self.awaited.iter().flat_map(AwaitedGuest::packs);
+        self.snapshots().flat_map(Snapshot::packs).chain(self.held.iter().cloned()).chain(awaited)
     }
 
     /// Fails if `volume`, as it was read after this record, lacks writes that the saved memory has

@@ -153,6 +153,7 @@ pub(crate) async fn execute(
         }
         Call::Absences => Ok(Answer::Absences(local.host.absences.all())),
         Call::Woken(owner, wake) => Ok(note_wake(local, owner, wake)),
+        Call::ReadSuperseded(wanted) => local.machines.shelf.read(&wanted),
         Call::Ping => Ok(Answer::Pong(local.lease.is_live())),
     }
 }

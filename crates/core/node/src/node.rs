@@ -78,7 +78,7 @@ impl Node {
         let local = LocalIncarnation::new(host, lease, None);
         watched.get_or_init(|| Arc::downgrade(&local));
         let node = Self::new(local);
-        env.spawn(node.clone().rejoin_when_ended());
+        env.spawn(node.clone().live());
         let observed = node.clone();
         node.host.roll_caller.start(move || {
             let local = observed.local();
@@ -86,6 +86,15 @@ impl Node {
         });
         node.env().spawn(node.clone().watch_trust_in_tokens());
         node
+    }
+
+    /// Does the work that outlasts incarnations, until the host has left.
+    async fn live(self) {
+        tokio::select! {
+            biased;
+            () = self.clone().rejoin_when_ended() => {}
+            never = self.offer_superseded_guests() => match never {},
+        }
     }
 
     /// Runs one incarnation after another. A host that finds its lease ended keeps its guests and

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, HostName, IncarnationId, Name, PackedLabels};
+use crate::codec::NeedsNewerFormat;
+use crate::{Epoch, Formats, HostName, IncarnationId, Name, PackedLabels};
 
 /// What has happened. New kinds go at the end: hosts send these to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,11 +30,14 @@ pub enum EventKind {
     FailedOver,
     /// It was deleted.
     Deleted,
+    /// A host that it was taken from has returned, and the guest that it had there is now a checkpoint.
+    /// New in format 7.
+    SetAside,
 }
 
 impl EventKind {
     /// Each kind in order, with what the API calls it.
-    pub const ALL: [(Self, &str); 11] = [
+    pub const ALL: [(Self, &str); 12] = [
         (Self::Created, "machine.created"),
         (Self::Woke, "machine.woke"),
         (Self::Slept, "machine.slept"),
@@ -45,7 +49,14 @@ impl EventKind {
         (Self::Moved, "machine.moved"),
         (Self::FailedOver, "machine.failed_over"),
         (Self::Deleted, "machine.deleted"),
+        (Self::SetAside, "machine.set_aside"),
     ];
+
+    /// Refuses a choice of `kinds` that some host of the fleet could not read.
+    pub fn check_all(kinds: &[Self], formats: &Formats) -> Result<(), NeedsNewerFormat> {
+        let is_new = kinds.contains(&Self::SetAside);
+        if is_new { formats.require_v7("the event machine.set_aside") } else { Ok(()) }
+    }
 
     /// What the API calls it.
     pub fn as_str(self) -> &'static str {

@@ -31,7 +31,7 @@ impl Item {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
                 (machine.keeps_running, machine.mark) = (false, None);
                 machine.saved = machine.saved.usable();
-                machine.held.clear();
+                (machine.held, machine.awaited, machine.unseen_since) = Default::default();
             }
             (Kind::Volume, State::Volume(volume)) => {
                 (volume.holder, volume.origin, volume.shares) = (None, None, Vec::new());
@@ -90,7 +90,7 @@ impl Item {
                 machine.settings.validate()?;
                 machine.receipt.settings.as_deref().map_or(Ok(()), Settings::validate)?;
                 machine.profile.validate()?;
-                if !machine.held.is_empty() {
+                if !machine.held.is_empty() || !machine.awaited.is_empty() {
                     let why = "only a machine that has an owner holds packs for its uploads";
                     return Err(roost_types::Code::Unprocessable.because(why));
                 }

@@ -196,15 +196,17 @@ impl Oracle {
 
     /// Whether some call that ends the guest of `name` may still have effect.
     pub(super) fn may_be_ended_by_a_call(&self, name: &Name) -> bool {
-        let ends_it = |ask: &Ask| matches!(ask, Ask::Delete | Ask::Reboot | Ask::Restore(_));
+        self.is_asked(name, |ask| matches!(ask, Ask::Delete | Ask::Reboot | Ask::Restore(_)))
+    }
+
+    /// Whether a call that may still have effect asks for something that `is_it` of `name`.
+    pub(super) fn is_asked(&self, name: &Name, is_it: impl Fn(&Ask) -> bool) -> bool {
         let mut attempts = self.ledger.attempts.iter();
-        attempts.any(|it| it.call.name == *name && ends_it(&it.call.ask) && it.is_open())
+        attempts.any(|it| it.call.name == *name && is_it(&it.call.ask) && it.is_open())
     }
 
     pub(super) fn may_be_flushed_by_a_call(&self, name: &Name) -> bool {
-        let mut attempts = self.ledger.attempts.iter();
-        attempts
-            .any(|it| it.call.name == *name && matches!(it.call.ask, Ask::Flush) && it.is_open())
+        self.is_asked(name, |ask| *ask == Ask::Flush)
     }
 
     pub(crate) fn has_reached_guest(&self, id: CallId) -> bool {

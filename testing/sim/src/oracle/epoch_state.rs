@@ -10,7 +10,9 @@ use roost_types::{Epoch, Kind, LogName, Name};
 
 use super::calls::Effect;
 use super::files::Files;
+use super::superseded::superseded_in;
 use super::{Oracle, demand};
+use crate::client::Ask;
 use crate::executor::ProcessId;
 use crate::guest::{Done, device_state};
 use crate::versions::{Disks, PageWrite, Version};
@@ -67,7 +69,7 @@ pub struct EpochState {
     /// Each state in which a guest was captured.
     captured: Vec<Saved>,
     /// Whether a guest was made to crash.
-    has_failed: bool,
+    pub(super) has_failed: bool,
     /// Whether the root disk may go back too: the volume was seized, or a guest failed to start.
     may_lose_writes: bool,
     /// The versions of the root disk that are not in the bucket, and when each was made.
@@ -85,7 +87,7 @@ impl EpochState {
 pub struct Birthplace {
     pub(super) name: Name,
     pub(super) process: ProcessId,
-    epoch: Option<Epoch>,
+    pub(super) epoch: Option<Epoch>,
     pub(super) volume: Option<Name>,
     /// Whether it has been frozen and not thawed, even if it has ended since.
     pub(super) is_frozen: bool,
@@ -296,6 +298,9 @@ impl Oracle {
                 }
                 return self.count("recoveries of a guest");
             }
+            if self.is_taken_back(name, epoch, after, saved) {
+                return;
+            }
             let could_be_reboot = has_every_write && saved.memory.is_none();
             return self.effect(name, Effect::WentBack { to: saved, could_be_reboot });
         }
@@ -308,8 +313,12 @@ impl Oracle {
                 && (lease.was_taken || self.troubles.was_killed(lease.holder));
         let is_whole = live.is_none_or(|live| saved.covers(live));
         demand!(self, is_whole || is_excused, "back-only-on-crash", "{name} lost {live:?}");
-        if !is_whole && !self.troubles.was_killed(lease.holder) {
+        let host = lease.holder;
+        if !is_whole && !self.troubles.was_killed(host) {
             self.count("memories lost on living hosts");
+        }
+        if !self.has_same_process(before, after) {
+            self.machine_taken(name, epoch, before, host);
         }
         self.count("rescues");
     }
@@ -323,10 +332,19 @@ impl Oracle {
         saved: Saved,
     ) {
         for old in before.checkpoints.iter().filter(|old| !after.checkpoints.contains(old)) {
-            self.effect(name, Effect::CheckpointDropped(old.id.clone()));
+            if !self.has_expired(before, old)
+                || self.is_asked(name, |it| *it == Ask::DropCheckpoint(old.id.clone()))
+            {
+                self.effect(name, Effect::CheckpointDropped(old.id.clone()));
+            }
         }
         for new in after.checkpoints.iter().filter(|new| !before.checkpoints.contains(new)) {
             let kept = self.read_saved(&new.snapshot);
+            if let Some(epoch) = superseded_in(new) {
+                self.superseded_kept(name, epoch, after, kept);
+                self.ledger.checkpoints.push((name.clone(), new.id.clone(), epoch, kept));
+                continue;
+            }
             let epoch_state = self.epoch_states.get(&(name.clone(), epoch));
             let is_lawful = kept == saved
                 || epoch_state.is_some_and(|it| self.overtaken(it).any(|it| *it == kept));
@@ -422,6 +440,7 @@ impl Oracle {
         tracing::debug!(?guest, ?moment, "a guest writes");
         let now = self.now();
         self.memory_made_at.entry(moment.memory).or_insert(now);
+        self.excuse_superseded_memory(guest, Some(moment));
         if let Some(epoch_state) = self.epoch_state_of(guest)
             && epoch_state.live.replace(moment).is_some_and(|it| it.disks.root != moment.disks.root)
         {
@@ -454,6 +473,7 @@ impl Oracle {
             self.frozen.remove(&guest);
             return self.count("deaths of a frozen guest");
         }
+        self.excuse_superseded_memory(guest, None);
         self.epoch_state_of(guest)
             .into_iter()
             .for_each(|epoch_state| epoch_state.has_failed = true);
@@ -521,6 +541,7 @@ impl Oracle {
         }
         let name = &self.guests[guest.0].name;
         let has_reason = self.may_be_ended_by_a_call(name)
+            || self.may_be_taken_back(name)
             || self.tail(&LogName::machine(name)).is_some_and(|it| self.has_timed_out(it))
             || self.ledger.unwilling.contains_key(&process)
                 && self.troubles.any_since(Duration::ZERO, |it| it.hinders(process));
@@ -534,6 +555,7 @@ impl Oracle {
 
     /// Only the guest of a host that has lost its lease may be refused by a disk.
     pub(crate) fn guest_lost_a_disk(&mut self, guest: GuestId, error: &DiskError) {
+        self.excuse_superseded_memory(guest, None);
         let is_current = self.epoch_state_of(guest).is_some();
         let name = &self.guests[guest.0].name;
         demand!(self, !is_current, "nothing-lost", "a disk of {name} failed: {error}");
@@ -542,6 +564,7 @@ impl Oracle {
     /// An answer leaves the guest's host.
     pub(crate) fn answer_released(&mut self, done: Done, epoch: Epoch) {
         let now = self.now();
+        self.epoch_was_seen(&self.name_of(done.guest).clone(), epoch, None);
         let oldest = self.epoch_state_of(done.guest).map(|it| it.unflushed.front().map(|it| it.1));
         let Birthplace { name, epoch: own, volume, .. } = &self.guests[done.guest.0];
         let Some(oldest) = oldest.filter(|_| *own == Some(epoch)) else {

@@ -8,6 +8,7 @@
 //! | `epoch_state` | that what is committed, resumed and answered is a lawful state of the machine |
 //! | `flushes` | that a root disk's writes are flushed in a minute |
 //! | `paused` | that a frozen guest is only a cache, and ends with its epoch |
+//! | `superseded` | that a guest whose machine is taken from a living host is kept |
 //! | `projects` | that nothing outlives its project, or passes a quota |
 //! | `calls`, `replies` | that what clients are told is what happened |
 
@@ -22,6 +23,7 @@ mod paused;
 mod projects;
 mod reader;
 mod replies;
+mod superseded;
 mod troubles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +33,7 @@ use std::time::Duration;
 
 use roost_chunks::PackId;
 use roost_store::MemoryBackend;
-use roost_types::{Epoch, IncarnationId, Kind, LogName, Name};
+use roost_types::{Epoch, FleetFormat, IncarnationId, Kind, LogName, Name};
 use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
@@ -117,6 +119,11 @@ pub struct Oracle {
     guests: Vec<epoch_state::Birthplace>,
     /// The guests that are frozen, and have not been killed.
     frozen: BTreeSet<GuestId>,
+    /// Whether the fleet's format lets a claim await the last owner's guest.
+    awaits_guests: bool,
+    taken: BTreeMap<(Name, Epoch), superseded::Taken>,
+    /// The latest epoch of each name that a client can have seen anything of.
+    seen: BTreeMap<Name, Epoch>,
     ledger: calls::Ledger,
     projects: projects::Records,
 }
@@ -152,6 +159,9 @@ impl Oracle {
             epoch_states: BTreeMap::new(),
             guests: Vec::new(),
             frozen: BTreeSet::new(),
+            awaits_guests: setup.max_format.is_none_or(|it| it >= FleetFormat::V7),
+            taken: BTreeMap::new(),
+            seen: BTreeMap::new(),
             ledger: calls::Ledger::default(),
             projects: BTreeMap::new(),
         }
@@ -159,6 +169,10 @@ impl Oracle {
 
     fn now(&self) -> Duration {
         self.executor.now()
+    }
+
+    fn unix_time_ms(&self) -> u64 {
+        crate::executor::START_UNIX_MS + self.now().as_millis() as u64
     }
 
     /// Ends the simulation with a broken promise.

@@ -53,7 +53,8 @@ fn mib_of(log: &LogName, record: &Record) -> u64 {
 
 /// What a machine and its checkpoints keep of the packs of its `log`.
 fn saved_bytes(log: &LogName, machine: &Machine) -> u64 {
-    let snapshots = machine.checkpoints.iter().map(|it| &it.snapshot).chain([&machine.saved]);
+    let awaited = machine.awaited.iter().flat_map(|it| [&it.saved, &it.arrived]);
+    let snapshots = machine.snapshots().chain(awaited);
     let spaces = snapshots.flat_map(|it| [&it.memory, &it.devices, &it.disk, &it.staged]);
     Manifest::stored_bytes_in(&Vec::from_iter(spaces), log)
 }

@@ -250,6 +250,7 @@ impl Oracle {
         let Attempt { call, entry, first, .. } = &self.ledger.attempts[id.0];
         let (name, epoch) = reply.made.clone().unwrap_or((call.name.clone(), reply.epoch));
         let is_request = matches!(call.ask, Ask::Request(_));
+        let seen = (call.name.clone(), call.ask.clone());
         if !matches!(call.ask, Ask::Status | Ask::CreateVolume | Ask::DeleteVolume) {
             let answered = self.ledger.answered.entry(name.clone()).or_default();
             *answered = epoch.max(*answered);
@@ -258,6 +259,7 @@ impl Oracle {
                 *shown = (epoch, call.ask == Ask::Delete).max(*shown);
             }
         }
+        self.epoch_was_seen(&seen.0, reply.epoch, Some(&seen.1));
         self.count(if is_request { "requests answered" } else { "calls answered" });
     }
 

@@ -370,7 +370,7 @@ fn a_sleep_writes_no_more_with_many_checkpoints_and_forks() {
             let stored = u32::from_le_bytes(entry[entry.len() - 8..][..4].try_into().unwrap());
             let State::Machine(bare) = &mut record.state else { panic!("it lives") };
             assert_eq!((bare.checkpoints.len(), bare.shares.len()), (64, 64));
-            (bare.checkpoints, bare.shares) = Default::default();
+            (bare.checkpoints, bare.shares, bare.awaited) = Default::default();
             assert_eq!(
                 stored as usize,
                 record.encode(FleetFormat::NEWEST).unwrap().len() + BASE_BYTES

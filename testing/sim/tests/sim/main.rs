@@ -53,6 +53,7 @@ mod slower_bucket;
 mod stalled_saves;
 mod starting;
 mod stopped_hosts;
+mod superseded;
 mod syncing;
 mod throttled;
 mod timeouts;

@@ -250,7 +250,7 @@ fn narrow_in_a_burst(setup: Setup, kib_per_s: u64, other_hosts: usize, is_cut_of
         begin(world, &host, Ask::Suspend, &big, seconds(60));
         let is_narrow = || world.oracle().counted("calls that waited for a link") > 0;
         assert!(world.until(seconds(20), is_narrow).await, "the link did not turn narrow");
-        let _cut = is_cut_off.then(|| split(world, std::slice::from_ref(&host), &others));
+        let cut = is_cut_off.then(|| split(world, std::slice::from_ref(&host), &others));
         let end = world.now() + seconds(45);
         while world.now() < end {
             let read = |entry| world.call_at(entry, Ask::Request(Work::Read).of(&neighbour));
@@ -262,6 +262,8 @@ fn narrow_in_a_burst(setup: Setup, kib_per_s: u64, other_hosts: usize, is_cut_of
             world.pass_ms(300).await;
         }
         count_at(world, &others[0], &neighbour).await.expect("some host serves it");
+        drop(cut);
+        world.demand_guests_kept().await;
     });
     has_ever_booted.get()
 }
@@ -277,18 +279,10 @@ fn a_host_keeps_its_lease_when_its_link_all_but_stops_in_a_burst() {
     narrow_in_a_burst(one_host(50), 256, 2, false);
 }
 
-/// Such a host looks just like a dead one, and may be replaced.
+/// L1060. Such a host looks just like a dead one, and is replaced. It gives no wrong answer, and loses no guest.
 #[test]
-fn a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_gives_no_wrong_answer() {
-    narrow_in_a_burst(one_host(50), 1536, 4, true);
-}
-
-/// L1060.
-#[test]
-#[should_panic(expected = "a host that had not crashed was replaced")]
-fn known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their_memory() {
-    let has_booted = narrow_in_a_burst(one_host(50), 1536, 4, true);
-    assert!(!has_booted, "a host that had not crashed was replaced");
+fn a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_hands_its_guests_over() {
+    assert!(narrow_in_a_burst(one_host(50), 1536, 4, true), "it was not replaced");
 }
 
 /// L1221. What has been sent stays on the link, though its caller is told at once that it has failed.

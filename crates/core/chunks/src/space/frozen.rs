@@ -53,6 +53,13 @@ impl Frozen {
         self.unsaved.iter().map(|it| it.page).collect()
     }
 
+    /// Those pages in order, each with its bytes. A page of zeros has none.
+    pub fn changed_pages(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.unsaved
+            .iter()
+            .map(|it| (it.page, it.contents.as_deref().map_or(&[][..], |it| &it[..])))
+    }
+
     /// Whether pages of a later moment have been committed, so that it no longer can be.
     pub fn is_overtaken(&self) -> bool {
         self.space.0.state.lock().saved_moment > self.moment

@@ -467,6 +467,7 @@ pub(super) fn first_answer(
     let machine = MachineInfo {
         platform: None,
         unresumed: None,
+        superseded: None,
         name: name.clone(),
         settings: receipt.settings.map_or(settings, |first| *first),
         project: profile.project.clone(),

@@ -9,6 +9,7 @@
 //! | `projects` | confining calls to a project, its quotas and its usage |
 //! | `secrets` | telling every host that a secret has changed |
 //! | `events` | telling a project what happens to its machines |
+//! | `superseded` | offering a guest whose machine was taken to its present owner |
 //! | `damaged` | deleting something whose log cannot be read |
 
 mod absent;
@@ -32,6 +33,7 @@ mod saves;
 mod search;
 mod secrets;
 mod status;
+mod superseded;
 mod token_makers;
 mod token_requests;
 pub(crate) mod tokens;

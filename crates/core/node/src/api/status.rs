@@ -52,6 +52,8 @@ pub struct MachineInfo {
     pub profile: Option<Arc<Profile>>,
     /// The checkpoint that has memory which it had to boot without, if the same is true of that.
     pub unresumed: Option<String>,
+    /// The newest checkpoint of a guest that it was taken from, likewise.
+    pub superseded: Option<String>,
     /// What its memory was last saved on, if it is a Linux machine that has saved any since its boot.
     pub platform: Option<Platform>,
     /// In the answer to a fork or a restore, whether it will resume its memory and not boot.
@@ -190,7 +192,8 @@ impl Node {
                 ..info
             };
             let unresumed = record.machine().and_then(crate::machine::set_aside::latest);
-            MachineInfo { state, was_suspended, transition, unresumed, ..info }
+            let superseded = record.machine().and_then(crate::machine::superseded::latest);
+            MachineInfo { state, was_suspended, transition, unresumed, superseded, ..info }
         }))
     }
 
@@ -233,6 +236,7 @@ impl Node {
             life: None,
             profile: None,
             unresumed: None,
+            superseded: None,
             platform: machine.platform,
             memory_kept: None,
             went_back_unix_ms: None,
@@ -271,6 +275,7 @@ impl Node {
             epoch: report.epoch,
             life: report.life,
             unresumed: report.unresumed,
+            superseded: report.superseded,
             platform: report.row.machine()?.platform,
             profile,
             transition,

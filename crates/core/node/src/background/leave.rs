@@ -92,8 +92,13 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
         never = departure.see_all_off() => match never {},
         () = departure.until_done() => {}
     }
+    // Nothing else has the guests whose machines were taken.
+    let give_up_at = env.now() + HAND_OVER_FOR;
+    while machines.shelf.count() > 0 && env.now() < give_up_at && !stop.told.is_cancelled() {
+        env.sleep(SHORT_PAUSE).await;
+    }
     let (never_paused, failed) = (*departure.never_paused.lock(), machines.unsaved_while_leaving());
-    match (machines.unsaved().len(), machines.taken_while_leaving()) {
+    match (machines.unsaved().len(), machines.taken_while_leaving() + machines.shelf.count()) {
         (0, 0) if never_paused > 0 => Err(Unsaved::NeverPaused(never_paused)),
         (0, 0) if failed > 0 => Err(Unsaved::Failed(failed)),
         (0, 0) => Ok(()),

@@ -1,6 +1,7 @@
 //! Releases the packs that a living machine or its volume keeps for its forks (a share) once no fork
 //! pins them, and narrows or removes a fork's pin as it uses fewer of its parent's packs. Garbage
 //! collection can then delete them. A fork whose siblings have yet to be made keeps its pin for them.
+//! Each round also frees what was kept for superseded guests.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -96,9 +97,19 @@ pub async fn release_unused(local: Arc<LocalIncarnation>) {
                 }
             }
         }
+        expire(&local).await;
         // Where forks come and go, shares would pile up during a long pause.
         let rest = SHARE_ROUND_PER_SHARE * if has_dropped { 0 } else { shares };
         pause = rest.clamp(SHARE_ROUND.start, SHARE_ROUND.end);
+    }
+}
+
+/// Has machines let go of what they have kept for superseded guests for long enough.
+async fn expire(local: &LocalIncarnation) {
+    let LocalIncarnation { env, machines, host, .. } = local;
+    for name in machines.due_to_expire(host.parts.bucket.unix_time_ms()) {
+        let (preconditions, deadline) = (Preconditions::default(), env.now() + REQUEST_DEADLINE);
+        let _ = machines.send_command(&name, Command::Expire, preconditions, deadline).await;
     }
 }
 

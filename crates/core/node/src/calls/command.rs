@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use roost_chunks::PageRun;
 use roost_fence::project::ProjectLife;
 use roost_fence::record::{Birth, LastSibling, Origin, Receipt, RequestId, Snapshot};
 use roost_fence::volume_copy::VolumeCopy;
 use roost_types::{
-    Epoch, HostName, Incarnation, Life, Position, Profile, Row, Settings, Update, WentBack, tagged,
+    Epoch, HostName, Incarnation, Life, Position, Profile, Row, ServiceCounts, Settings, Update,
+    WentBack, tagged,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +61,35 @@ pub(crate) enum Command {
     ShareWithVolume {
         checkpoint: Option<String>,
     },
+    /// Keep as a checkpoint the guest that an earlier owner has set aside. This and the next are new in format 7.
+    KeepSuperseded {
+        from: Incarnation,
+        guest: Box<Superseded>,
+    },
+    /// Let go of what has been kept for such guests for long enough. A host sends this only to itself.
+    Expire,
+}
+
+tagged! {
+    /// A guest whose machine was taken while its host was silent. Each array is of its memory, its device
+    /// state and its root disk.
+    #[derive(Clone, Debug)]
+    pub(crate) struct Superseded {
+        pub birth: Birth,
+        pub epoch: Epoch,
+        /// What it last committed, and the terms on which its memory may be resumed once that is up to date.
+        pub base: Snapshot,
+        pub pages: [u64; 3],
+        /// How many pages it has changed since. Only its host has those.
+        pub changed_pages: [usize; 3],
+        pub working_set: Vec<PageRun>,
+        /// These two are from its record, and hold again if it is restored.
+        pub service_counts: ServiceCounts,
+        pub went_back: Option<WentBack>,
+        /// Whether it had to stay awake.
+        pub must_run: bool,
+    } tagged {
+    }
 }
 
 /// A command goes ahead of every message of lower priority, and preempts the actor if that is
@@ -201,7 +232,18 @@ impl Command {
             Self::Create(_) | Self::Take { .. } | Self::Release { .. } => false,
             Self::ListCheckpoints | Self::DropCheckpoint { .. } | Self::ForkCleanup(_) => false,
             Self::SetTimeout(_) | Self::Update(_) | Self::SetService(_) => false,
-            Self::AcceptGoingBack { .. } => false,
+            Self::AcceptGoingBack { .. } | Self::KeepSuperseded { .. } | Self::Expire => false,
+        }
+    }
+
+    /// Whether a client may build on its outcome. A suspend that is no client's `call` comes from a host.
+    pub fn shows_machine(&self, call: Option<u64>) -> bool {
+        match self {
+            Self::Create(_) | Self::Take { .. } | Self::Release { .. } | Self::Kill => false,
+            Self::ListCheckpoints | Self::ForkCleanup(_) => false,
+            Self::KeepSuperseded { .. } | Self::Expire => false,
+            Self::Suspend => call.is_some(),
+            _ => true,
         }
     }
 
@@ -254,6 +296,8 @@ tagged! {
         ignorable unresumed: Option<String>,
         /// How long before this answer the machine's data last moved.
         ignorable moved_ago_ms: Option<u32>,
+        /// The newest checkpoint of a guest that the machine was taken from.
+        ignorable superseded: Option<String>,
     }
 }
 
@@ -276,6 +320,8 @@ pub(crate) enum Detail {
     /// In place of `Profile`, for a machine whose record says that it keeps running.
     ProfileOfRunning(Arc<Profile>),
     SharedWithVolume(Box<Forked>, Arc<Profile>, Box<VolumeCopy>),
+    /// The superseded guest is a checkpoint, so its host may forget it.
+    Kept,
 }
 
 /// What a machine's state leaves unsaid, and a client whose call has just been cut off needs.

@@ -87,6 +87,19 @@ pub(crate) enum Call {
     Absences,
     /// Tells a witness of this incarnation of one of its wakes.
     Woken(IncarnationId, Wake),
+    /// Asks a host for some changed pages of a guest that it has offered. New in format 7.
+    ReadSuperseded(PagesWanted),
+}
+
+/// The next of the pages that a superseded guest has changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PagesWanted {
+    pub name: Name,
+    pub epoch: Epoch,
+    /// Counts its memory, its device state and its root disk from 0.
+    pub space: usize,
+    /// How many of that space's have been read.
+    pub skip: usize,
 }
 
 /// The slots that one host has to give, or that several have.
@@ -222,6 +235,8 @@ pub(crate) enum Answer {
     Backlog(Backlog),
     FreeSlots(FreeSlots),
     Absences(Vec<KnownAbsence>),
+    /// Each page's number and bytes. A page of zeros has none.
+    Pages(Vec<(u64, Bytes)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -334,6 +349,7 @@ mod tests {
         check_tagged::<Response>("call-answer", Kept::Sent, Response::VERSIONS);
         check_tagged_fields::<Create>();
         check_tagged_fields::<Report>();
+        check_tagged_fields::<crate::calls::Superseded>();
         check_tagged_fields::<roost_types::Update>();
     }
 }

@@ -11,10 +11,11 @@ use roost_types::{CallError, Code, Env, Instant, Network, Service, TraceId};
 
 pub use self::command::{CheckpointInfo, Force, Timeout, Transition};
 pub(crate) use self::command::{
-    Command, Create, Detail, ForkCleanup, Forked, ImageEntry, Offer, Priority, Report,
+    Command, Create, Detail, ForkCleanup, Forked, ImageEntry, Offer, Priority, Report, Superseded,
 };
 pub(crate) use self::message::{
-    Answer, AttemptId, Call, FreeSlots, KnownAbsence, LatestAttempts, Request, Response,
+    Answer, AttemptId, Call, FreeSlots, KnownAbsence, LatestAttempts, PagesWanted, Request,
+    Response,
 };
 pub use self::message::{Usage, ZoneRoom};
 pub use self::route::{Route, RouteError};

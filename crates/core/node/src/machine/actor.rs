@@ -5,6 +5,7 @@ use roost_types::LogName;
 use super::context::{Acquired, ActorContext};
 use super::message::Message;
 use super::owner::Owner;
+use super::superseded::Exposure;
 use super::takeover::Takeover;
 use crate::calls::{Command, RouteError};
 
@@ -22,7 +23,7 @@ impl ActorContext {
                 // acknowledged a later one since.
                 self.acquire_and_serve(message).await;
             }
-            self.slot = None;
+            (self.slot, self.exposure) = (None, Exposure::default());
             match self.machines.next_or_retire(&self.name, &self.mailbox) {
                 Some(next) => message = next,
                 None => return,
@@ -64,7 +65,8 @@ impl ActorContext {
                 return self.create(&log, offer, envelope).await;
             }
             Message::Command {
-                command: Command::Release { .. } | Command::ForkCleanup(_), ..
+                command: Command::Release { .. } | Command::ForkCleanup(_) | Command::Expire,
+                ..
             } => {
                 return Err(RouteError::Moved(None));
             }
@@ -83,7 +85,8 @@ impl ActorContext {
         };
         let takeover =
             log.retry_claim(|| self.take_over_when_admitted(&log, message, needs_slot)).await?;
-        let Takeover { machine, slot, prefetched, is_damaged, is_rescued } = takeover;
+        let Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since } = takeover;
+        self.exposure = Exposure::new(unseen_since);
         (self.prefetched, self.is_damaged, self.is_rescued) = (prefetched, is_damaged, is_rescued);
         self.slot = self.slot.take().or(slot);
         // A client's command does not wait for a wake, which follows unless it has cleared the mark.

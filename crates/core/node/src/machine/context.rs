@@ -12,6 +12,7 @@ use super::disks::Spaces;
 use super::mailbox::Mailbox;
 use super::message::Message;
 use super::status::StatusBoard;
+use super::superseded::Exposure;
 use super::table::Machines;
 use super::table::Slot;
 use crate::calls::{Command, Create, Detail, Report, RouteError};
@@ -31,6 +32,7 @@ pub(super) struct ActorContext {
     pub is_damaged: bool,
     /// Whether the machine was taken from a lost host, and has not run here yet.
     pub is_rescued: bool,
+    pub exposure: Exposure,
 }
 
 impl ActorContext {

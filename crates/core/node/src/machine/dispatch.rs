@@ -230,6 +230,7 @@ impl Machines {
                 prefetched: None,
                 is_damaged: false,
                 is_rescued: false,
+                exposure: Default::default(),
             };
             self.env.spawn(context.run(first));
         }

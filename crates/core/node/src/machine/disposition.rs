@@ -69,6 +69,8 @@ impl Kind {
         match command.unwrap_or(&Wake) {
             Wake => Self::Wake,
             Create(_) | Take { .. } | ListCheckpoints => Self::Read,
+            // No client is waiting for these, so they cut no start short.
+            KeepSuperseded { .. } | Expire => Self::Read,
             DropCheckpoint { .. } | Share { checkpoint: Some(_) } | ForkCleanup(_) => Self::Edit,
             Update(_) | SetService(_) | AcceptGoingBack { .. } => Self::Edit,
             SetTimeout(_) => Self::Timeout,

@@ -10,6 +10,7 @@ use roost_fence::record::{Machine, Record};
 use roost_gossip::Gossip;
 use roost_types::{Epoch, Kind, LogName, Position};
 
+use super::superseded::Exposure;
 use crate::admission::WakeHistory;
 
 pub(super) struct Dormant {
@@ -19,11 +20,13 @@ pub(super) struct Dormant {
     pub lease: Lease,
     pub suspended_in: Option<Epoch>,
     pub history: WakeHistory,
+    pub exposure: Exposure,
     pub console: Option<roost_driver::Console>,
     // The rest is in the record too. It is here so that no pass over a host's machines unpacks that.
     pub position: Position,
     pub storage: Storage,
     pub fork_cleanup: CleanupDue,
+    pub next_expiry_unix_ms: Option<u64>,
 }
 
 /// What a machine's saved state holds in the bucket.

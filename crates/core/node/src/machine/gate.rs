@@ -321,10 +321,15 @@ impl RequestGate {
         !activity.permits.is_empty() || activity.last >= then
     }
 
-    /// Ends the guest and everything that is talking to it.
-    pub async fn kill_guest(&self) {
+    /// Ends everything that is talking to the guest, and closes the gate for good.
+    pub fn shut(&self) {
         self.closed.cancel();
         self.activity.lock().is_open = false;
+    }
+
+    /// Ends the guest too.
+    pub async fn kill_guest(&self) {
+        self.shut();
         self.guest.kill().await;
     }
 

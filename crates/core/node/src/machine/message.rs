@@ -146,6 +146,9 @@ impl Message {
             Command::Checkpoint { id } if checkpoint(machine, id).is_err() => {
                 check_room_for_checkpoint(machine)
             }
+            Command::KeepSuperseded { guest, .. } => {
+                super::superseded::check_offer(machine, guest).map(drop)
+            }
             Command::Update(update) => update.apply(&machine.settings).map(drop),
             _ => Ok(()),
         };

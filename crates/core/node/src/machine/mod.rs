@@ -8,6 +8,7 @@
 //!
 //! A wake is in `owner/wake.rs`, a sleep in `owner/capture.rs`, and the claim that ends a failover
 //! in `takeover.rs`. `table` lists the actors, and `status` is what each shows to other tasks.
+//! A guest whose machine was taken from it is `superseded`, and becomes a checkpoint.
 //! A machine that nobody has asked for lately is `dormant`, and has no task.
 
 mod actor;
@@ -43,6 +44,7 @@ pub mod set_aside;
 mod shares;
 mod shortage;
 mod status;
+pub mod superseded;
 mod suspension;
 mod table;
 mod takeover;

@@ -41,6 +41,7 @@ pub(super) struct Ownership {
     pub profile: Arc<Profile>,
     /// Set *before* the write that ends this is sent.
     pub is_over: AtomicBool,
+    pub exposure: super::superseded::Exposure,
 }
 
 /// Follows a machine's claim through new leases, whatever becomes of its guest.
@@ -93,7 +94,7 @@ impl Ownership {
                 self.env.sleep(SHORT_PAUSE).await;
             }
         }
-        true
+        self.exposure.show()
     }
 }
 

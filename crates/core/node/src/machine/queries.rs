@@ -9,6 +9,7 @@ use roost_types::{Drivers, Instant, Life, LogName, Name, Position, Row};
 use super::dormant::{CleanupDue, Dormant, Storage};
 use super::phase::{Next, Phase};
 use super::status::Status;
+use super::superseded;
 use super::table::{HostPhase, Inner, Machines};
 use crate::calls::{Detail, FreeSlots, Report};
 
@@ -213,6 +214,18 @@ impl Machines {
         dormant.retain(|(_, it)| it.fork_cleanup.is_now(self.gossip()));
         let mut names = self.names_where(|it| it.record.is_some());
         names.extend(dormant.into_iter().map(|(name, _)| name));
+        names
+    }
+
+    /// The machines that have kept something for a superseded guest for long enough.
+    pub fn due_to_expire(&self, now_unix_ms: u64) -> Vec<Name> {
+        let is_due = |at_unix_ms: Option<u64>| at_unix_ms.is_some_and(|it| it <= now_unix_ms);
+        let mut names = self.names_where(|it| {
+            is_due(it.record.as_ref().and_then(|it| superseded::next_expiry_unix_ms(it.machine()?)))
+        });
+        let inner = self.inner.lock();
+        let dormant = inner.dormant.iter().filter(|(_, (it, _))| is_due(it.next_expiry_unix_ms));
+        names.extend(dormant.map(|(name, _)| name.clone()));
         names
     }
 

@@ -190,6 +190,7 @@ impl Status {
             has_memory: None,
             moved_ago_ms: None,
             unresumed: record.machine().and_then(super::set_aside::latest),
+            superseded: record.machine().and_then(super::superseded::latest),
             unknown: Default::default(),
         }
     }

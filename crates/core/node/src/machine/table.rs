@@ -20,6 +20,7 @@ use super::message::Message;
 use super::restore_checks::Checks;
 use super::services::Services;
 use super::status::{Status, StatusBoard};
+use super::superseded::Shelf;
 use crate::admission::{
     CommitQueue, FleetSlots, GuestMemory, HostCommits, OrphanCount, RescuePace, RescueTurns,
     StartPlaces, WakeQueue,
@@ -50,6 +51,7 @@ pub(crate) struct Machines {
     /// Each delete, reboot and restore holds a token until its answer has been checked against the lease.
     pub(super) unanswered: TaskTracker,
     pub(super) checks: Checks,
+    pub shelf: Shelf,
     pub(super) awake_caps: AwakeCaps,
     pub(super) slots: u32,
     pub(super) drivers: Drivers,
@@ -177,6 +179,7 @@ impl Machines {
             unanswered: TaskTracker::new(),
             awake_caps: AwakeCaps::new(),
             checks: Checks::default(),
+            shelf: Shelf::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
             inner: Mutex::default(),
@@ -464,15 +467,25 @@ impl Machines {
         if is_full && !inner.dormant.contains_key(name) {
             return Err(Code::Overloaded.because("too many machines are arriving at this host"))?;
         }
-        let status = Arc::new(StatusBoard::new(
-            CommitQueue::new(self.commits.clone()),
-            SaveProgress::new(&self.services.uploads),
-        ));
-        let mailbox = Mailbox::default();
+        let (status, mailbox) = (self.new_board(), Mailbox::default());
         inner
             .actors
             .insert(name.clone(), Handle { mailbox: mailbox.sender(), status: status.clone() });
         Ok(Some(NewActor { status, mailbox, first: message }))
+    }
+
+    fn new_board(&self) -> Arc<StatusBoard> {
+        let (commits, uploads) = (CommitQueue::new(self.commits.clone()), &self.services.uploads);
+        Arc::new(StatusBoard::new(commits, SaveProgress::new(uploads)))
+    }
+
+    /// Gives the actor of `name`, which owns no machine, another board.
+    pub(super) fn renew_board(&self, name: &Name) -> Arc<StatusBoard> {
+        let board = self.new_board();
+        if let Some(handle) = self.inner.lock().actors.get_mut(name) {
+            handle.status = board.clone();
+        }
+        board
     }
 
     /// The actor's next message. If there is none, the actor leaves the table, so that none can

@@ -14,8 +14,8 @@ use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
 use super::log_writer::keep_running;
 use super::message::Message;
-use super::sealed;
-use super::table::Slot;
+use super::table::{Machines, Slot};
+use super::{sealed, superseded};
 use crate::absences::host_is_away;
 use crate::admission::refuse_start;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
@@ -34,6 +34,8 @@ pub(super) struct Takeover {
     pub is_damaged: bool,
     /// Whether it was another host's when that host's lease ended.
     pub is_rescued: bool,
+    /// The epoch of an awaited guest, if nobody has seen anything of a later one.
+    pub unseen_since: Option<Epoch>,
 }
 
 impl ActorContext {
@@ -159,7 +161,8 @@ impl ActorContext {
         }
         let prefetched = self.prefetch_for(message, machine, &saved);
         let may_have_lost = self.may_have_lost_state(machine).await?;
-        let state = self.claimed_state(last, machine, saved, may_have_lost);
+        let awaits_guest = self.awaits_guest(machine);
+        let state = self.claimed_state(last, machine, saved, may_have_lost, awaits_guest);
         // A claim cannot be dropped and made again, and requests may come to wait for it.
         let claimed = log.take_over(vacancy, state, Class::Waiting).await;
         if let Ok(writer) = &claimed {
@@ -173,7 +176,10 @@ impl ActorContext {
         }
         let is_rescued =
             machine.owner.as_ref().is_some_and(|it| it.host != self.lease.incarnation().host);
-        Ok(claimed.map(|machine| Takeover { machine, slot, prefetched, is_damaged, is_rescued }))
+        // Only a release has this field.
+        let unseen_since = awaits_guest.then_some(last.epoch).or(machine.unseen_since);
+        let Ok(machine) = claimed else { return Ok(Err(Fenced)) };
+        Ok(Ok(Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since }))
     }
 
     /// Takes a slot for `machine`, unless the actor has one.
@@ -217,6 +223,7 @@ impl ActorContext {
         machine: &Machine,
         saved: Snapshot,
         may_have_lost: bool,
+        awaits_guest: bool,
     ) -> State {
         let now_unix_ms = self.machines.host.parts.bucket.unix_time_ms();
         let here = self.lease.incarnation();
@@ -224,8 +231,13 @@ impl ActorContext {
             owner: Some(here.clone()),
             saved,
             held: Vec::new(),
+            unseen_since: None,
             ..machine.clone()
         });
+        superseded::stop_awaiting(&mut taken, now_unix_ms);
+        if awaits_guest {
+            superseded::await_guest(&mut taken, machine, last.epoch, now_unix_ms);
+        }
         let wake = self.machines.fence.wakes().after(&self.name, last);
         wake.inspect(|it| keep_running(&mut taken, it.drops_timeout));
         if machine.owner.is_none() {
@@ -237,6 +249,19 @@ impl ActorContext {
             taken.went_back = Some(WentBack::at(now_unix_ms));
         }
         State::Machine(taken)
+    }
+
+    /// Whether the last owner of a vacant `machine` may yet return with a guest. This goes by the end of its
+    /// lease, which has been read already, and so holds no takeover up.
+    fn awaits_guest(&self, machine: &Machine) -> bool {
+        let Machines { env, fence, .. } = &*self.machines;
+        let may_have_one = |owner: &Incarnation| {
+            owner.address != self.lease.incarnation().address
+                && fence.seen_end(owner.id).is_none_or(|it| !it.is_handed_over() && !it.is_last())
+        };
+        env.formats().has_v7()
+            && !sealed::is_sealed(machine)
+            && machine.owner.as_ref().is_some_and(may_have_one)
     }
 
     /// Whether the last owner of a vacant `machine` may have had more of it than the bucket has. A

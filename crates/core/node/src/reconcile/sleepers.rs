@@ -162,4 +162,5 @@ fn may_need_tidying(machine: &Machine) -> bool {
     machine.profile.project.is_some()
         || machine.settings.volume.is_some()
         || !machine.held.is_empty()
+        || crate::machine::superseded::next_expiry_unix_ms(machine).is_some()
 }

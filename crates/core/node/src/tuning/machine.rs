@@ -9,6 +9,7 @@ use roost_types::tuning::{
     PROMISED_DISK_AGE, PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter,
 };
 
+use super::reconcile::LONGEST_SECOND_CLAIM;
 use super::routing::NETWORK_DELAY;
 
 // Dormant machines.
@@ -24,6 +25,20 @@ pub const DORMANT_IF_UNWOKEN_AFTER: Duration = Duration::from_secs(3);
 pub const SLEEPING_RECLAIM_INTERVAL: Duration = Duration::from_millis(20);
 /// How often a machine that cannot be claimed yet checks whether another host has taken it.
 pub const UNCLAIMED_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+// A guest whose machine was taken while its host was silent.
+
+/// For how long such a guest may take to pause. After that only its root disk is handed over.
+pub const SUPERSEDED_CAPTURE_FOR: Duration = fraction(LONGEST_SECOND_CLAIM, 1, 5);
+/// For how long its packs are kept: as long as its host has to return, and then for that capture.
+pub const SUPERSEDED_AWAITED_FOR: Duration =
+    LONGEST_SECOND_CLAIM.saturating_add(SUPERSEDED_CAPTURE_FOR);
+/// For how long its checkpoint is kept.
+pub const SUPERSEDED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// How many of them a machine awaits, and how many it keeps. The oldest give way.
+pub const MAX_SUPERSEDED: usize = 4;
+/// How many pages one call reads from its host.
+pub const SUPERSEDED_PIECE_PAGES: usize = PAGES_PER_MIB as usize;
 
 // A volume whose claim has failed after a takeover.
 

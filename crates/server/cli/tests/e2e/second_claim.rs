@@ -56,6 +56,60 @@ async fn a_stopped_host_loses_only_the_machine_that_was_asked_for_elsewhere() {
     survivor.check("vole", Volume, 0..4, Some(3)).await;
 }
 
+/// The checkpoint that the status of `name` names, once a guest of it has been set aside.
+pub async fn superseded_checkpoint(client: &Client, name: &str) -> String {
+    let shown = async || {
+        let status: Value = client.call_json(&get(format!("/v1/machines/{name}"))).await.ok()?;
+        Some(status["superseded_checkpoint"].as_str()?.to_owned())
+    };
+    until("its guest is kept", async || shown().await.is_some()).await;
+    shown().await.unwrap()
+}
+
+#[tokio::test]
+async fn the_guests_of_machines_that_were_taken_from_a_stopped_host_become_checkpoints() {
+    let lab = lab_with(&["vole", "mole", "shrew"]).await;
+    let (owner, other) = (lab.client(0), lab.client(1));
+    owner.suspend("mole").await.unwrap();
+    let before = owner.fill("mole", Memory, 1000..4000, 2).await;
+    owner.fill("mole", Disk, 1000..3000, 3).await;
+
+    lab.stop_past_its_lease(0).await;
+    for name in ["vole", "mole", "shrew"] {
+        retried(async || other.count(name).await).await;
+    }
+    other.mark("mole", 9).await;
+    other.suspend("mole").await.unwrap();
+    other.fill("vole", Volume, 0..4, 4).await;
+    other.delete("shrew").await.unwrap();
+    other.make("shrew").await;
+    lab.signal(0, Signal::CONT);
+
+    assert_eq!(superseded_checkpoint(&other, "mole").await, "superseded-1");
+    assert!(!processes::is_alive(before.pid));
+    other.check_mark("mole", 9).await;
+    other.restore("mole", "superseded-1").await.unwrap();
+    other.check_mark("mole", 1).await;
+    other.check("mole", Memory, 1000..4000, Some(2)).await;
+    other.check("mole", Disk, 1000..3000, Some(3)).await;
+    assert_eq!(other.status("mole").await.unwrap().0.boot_id, before.boot_id);
+
+    // Its memory does not go with the volume any more, but its root disk is there.
+    other.restore("vole", &superseded_checkpoint(&other, "vole").await).await.unwrap();
+    other.check("vole", Memory, MARKED, None).await;
+    other.check("vole", Volume, 0..4, Some(4)).await;
+    assert_ne!(other.get_pages("vole", Disk, MARKED.start, 1).await.unwrap().body[..], [0; 4096]);
+
+    until("the deleted machine's guest is given up", async || {
+        lab.times_logged(0, "its machine no longer awaits it") == 1
+    })
+    .await;
+    assert_eq!(refusal(other.restore("shrew", "superseded-1").await), 404);
+    let events: Value = other.call_json(&get("/v1/events")).await.unwrap();
+    assert_eq!(events.to_string().matches("machine.set_aside").count(), 2, "{events}");
+    processes::succeeds(&mut crate::fsck::fsck(&lab)).await;
+}
+
 #[tokio::test]
 async fn a_volume_write_in_doubt_is_kept_and_its_answer_never_leaves() {
     for stage in [Stage::Request, Stage::Answer] {

@@ -265,6 +265,10 @@ pub struct Machine {
     /// A list may leave this out.
     #[serde(skip_serializing_if = "Option::is_none")]
     unresumed_checkpoint: Option<String>,
+    /// If it was taken from a host that then returned, the newest checkpoint that keeps the guest which it
+    /// had there. A list may leave this out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    superseded_checkpoint: Option<String>,
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
@@ -339,6 +343,7 @@ impl Api {
             went_back_unix_ms: machine.went_back_unix_ms,
             emulated: machine.platform.map(|it| !it.has_kvm()),
             unresumed_checkpoint: machine.unresumed,
+            superseded_checkpoint: machine.superseded,
         }
     }
 

@@ -26,7 +26,9 @@ type Entries = Vec<(Name, Holding)>;
 /// What a project's machine and its checkpoints keep, apart from what they have from the operator's images.
 pub(super) fn measure(log: &LogName, record: &Record, is_owned: bool) -> Option<(Name, Holding)> {
     let machine = record.machine()?;
-    let (project, mut packs) = (machine.profile.project.clone()?, kept_packs(machine.snapshots()));
+    let awaited = machine.awaited.iter().flat_map(|it| [&it.saved, &it.arrived]);
+    let project = machine.profile.project.clone()?;
+    let mut packs = kept_packs(machine.snapshots().chain(awaited));
     packs.retain(|pack, _| counts_for_machine(pack) || is_built_by(&project, pack));
     let lent = BTreeSet::from_iter(machine.shares.iter().flat_map(|it| &it.packs));
     let own = packs.extract_if(.., |pack, _| {

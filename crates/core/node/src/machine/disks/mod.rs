@@ -66,6 +66,11 @@ impl Spaces {
         (self.shape, self.memory, self.devices) = (fresh.shape, fresh.memory, fresh.devices);
     }
 
+    /// Its memory, its device state and its root disk.
+    pub fn own(&self) -> [Space; 3] {
+        [&self.memory, &self.devices, &self.disk.space].map(Space::clone)
+    }
+
     fn all(&self) -> impl Iterator<Item = &Space> {
         let volume = self.volume.iter().map(|volume| &volume.space);
         [&self.memory, &self.devices, &self.disk.space].into_iter().chain(volume)
@@ -182,7 +187,12 @@ impl Spaces {
         let Some(volume_writes) = disk_writes.checked_sub(self.disk.space.writes()) else {
             return false;
         };
-        self.volume.as_ref().map_or(volume_writes == 0, |volume| volume.seal_at(volume_writes))
+        self.seal_volume_at(volume_writes)
+    }
+
+    /// Has the volume take no more writes until [`Spaces::unseal`], if it has had exactly so many.
+    pub fn seal_volume_at(&self, writes: u64) -> bool {
+        self.volume.as_ref().map_or(writes == 0, |volume| volume.seal_at(writes))
     }
 
     /// Lets the next guest write, now that the last is gone.

@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use roost_chunks::{Frozen, InUse, Manifest, PageRun, Space};
 use roost_driver::{Disk, DiskError};
 use roost_types::PAGE_BYTES;
+use tokio_util::sync::CancellationToken;
 
 use crate::machine::recovery_point::{DiskDate, RecoveryPoint};
-use crate::tuning::uploads::WRITE_PIECE_PAGES;
+use crate::tuning::uploads::{MAX_BUDGET_PAGES, WRITE_PIECE_PAGES};
 use crate::uploads::DiskAccount;
 
 /// The root disk. Writes are acknowledged at once, and become durable with the next commit.
@@ -23,6 +24,8 @@ pub struct RootDisk {
     unflushed: Mutex<Unflushed>,
     /// Held by the write that is waiting for the host's budget. The disk's others queue for this.
     waiting_write: tokio::sync::Mutex<()>,
+    /// See [`RootDisk::lift_budget`].
+    budget_lifted: CancellationToken,
 }
 
 /// What a crash would lose of a root disk.
@@ -65,8 +68,8 @@ impl Unflushed {
 
 impl RootDisk {
     pub(super) fn new(space: Space, account: DiskAccount, recovery: Arc<RecoveryPoint>) -> Self {
-        let (unflushed, waiting_write) = Default::default();
-        Self { space, account, recovery, unflushed, waiting_write }
+        let (unflushed, waiting_write, budget_lifted) = Default::default();
+        Self { space, account, recovery, unflushed, waiting_write, budget_lifted }
     }
 
     pub fn freeze(self: &Arc<Self>) -> FrozenDisk {
@@ -140,11 +143,21 @@ impl RootDisk {
         self.waiting_write.try_lock().is_err()
     }
 
+    /// Lets the last writes of a disk that will never be uploaded from here pass the host's budget.
+    pub fn lift_budget(&self) {
+        self.budget_lifted.cancel();
+    }
+
     /// Waits until the host's budget has room for so many more `pages`.
     async fn admit(&self, pages: usize) {
-        if !self.account.try_admit(self.pages_to_upload(), pages) {
+        let held = self.pages_to_upload();
+        if !self.account.try_admit(held, pages) {
             let _first_of_this_disk = self.waiting_write.lock().await;
-            self.account.admit(|| self.pages_to_upload(), pages).await;
+            tokio::select! {
+                biased;
+                () = self.account.admit(|| self.pages_to_upload(), pages) => {}
+                () = self.budget_lifted.cancelled(), if held < 2 * MAX_BUDGET_PAGES => {}
+            }
         }
     }
 }

@@ -9,6 +9,7 @@ use roost_types::Platform;
 
 use crate::machine::disks::{DiskPages, FrozenDisk, Spaces, Volume};
 use crate::machine::recovery_point::CaptureDate;
+use crate::machine::superseded::Arrived;
 
 /// The pages that an entry saves.
 pub enum Contents {
@@ -17,6 +18,8 @@ pub enum Contents {
     /// Pages of a running guest's memory, uploaded ahead of its next capture.
     Staged(Frozen),
     All(Box<Capture>),
+    /// Pages of an earlier owner's guest. One entry takes as many as fit, and leaves the rest.
+    Superseded(Box<Arrived>),
 }
 
 /// All that a capture holds, once it has been committed. The record holds its disk's packs for as long
@@ -100,7 +103,7 @@ impl Capture {
 impl Contents {
     /// The weight of its pages that have yet to be uploaded.
     pub(super) fn unsaved_weight(&self) -> usize {
-        self.device_pages() + self.memory_pages() + self.disk_pages()
+        self.unstepped_pages() + self.memory_pages() + self.disk_pages()
     }
 
     /// What it counts for in the queue of commits. A root disk counts in pages, as in its budget.
@@ -109,11 +112,16 @@ impl Contents {
             Some(DiskPages::Frozen(frozen)) => frozen.unsaved().len(),
             _ => 0,
         };
-        self.device_pages() + self.memory_pages() + disk
+        self.unstepped_pages() + self.memory_pages() + disk
     }
 
-    fn device_pages(&self) -> usize {
-        if let Self::All(all) = self { all.devices.unsaved_weight() } else { 0 }
+    /// The weight of the pages that never make it take a second entry.
+    fn unstepped_pages(&self) -> usize {
+        match self {
+            Self::All(all) => all.devices.unsaved_weight(),
+            Self::Superseded(arrived) => arrived.unsaved_weight(),
+            _ => 0,
+        }
     }
 
     /// Whether the rest of it can go in an entry of so many `pages`.
@@ -133,7 +141,7 @@ impl Contents {
         match self {
             Self::Staged(memory) => Some(memory),
             Self::All(capture) => Some(&capture.memory),
-            Self::None | Self::Disk(_) => None,
+            Self::None | Self::Disk(_) | Self::Superseded(_) => None,
         }
     }
 
@@ -141,7 +149,7 @@ impl Contents {
         match self {
             Self::Disk(disk) => Some(disk),
             Self::All(capture) => Some(&capture.disk),
-            Self::None | Self::Staged(_) => None,
+            Self::None | Self::Staged(_) | Self::Superseded(_) => None,
         }
     }
 
@@ -159,6 +167,7 @@ impl Contents {
             Self::None => "record",
             Self::Disk(_) => "flush",
             Self::Staged(_) => "staging",
+            Self::Superseded(_) => "superseded",
             Self::All(capture) if capture.is_sleep => "sleep",
             Self::All(_) => "snapshot",
         }
@@ -167,7 +176,7 @@ impl Contents {
     /// Notes that its last entry has landed, and whether a crash would now resume memory.
     pub(super) fn mark_durable(&self, is_resumable: bool) {
         match self {
-            Self::None | Self::Staged(_) => {}
+            Self::None | Self::Staged(_) | Self::Superseded(_) => {}
             Self::Disk(disk) => disk.mark_durable(),
             Self::All(capture) => {
                 capture.disk.mark_durable();

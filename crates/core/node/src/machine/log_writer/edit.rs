@@ -6,7 +6,7 @@ use roost_fence::fork::share_of;
 use roost_fence::log::Writer;
 use roost_fence::record::{Checkpoint, Machine, Share, Snapshot};
 use roost_types::{
-    Code, Error, EventKind, Incarnation, LogName, Name, Position, Profile, Update, WentBack,
+    Code, Epoch, Error, EventKind, Incarnation, LogName, Name, Position, Profile, Update, WentBack,
 };
 
 use crate::calls::{CheckpointInfo, Detail, ForkCleanup, Forked};
@@ -53,7 +53,16 @@ pub enum Edit {
     SetMemoryAside,
     /// Begin a new epoch under this host's new lease, and change nothing else.
     Reclaim(Incarnation),
-    Release,
+    /// A superseded guest has become a checkpoint.
+    KeepSuperseded,
+    /// Begin a new epoch from such a checkpoint, which has all that any client has seen.
+    TakeBack {
+        id: String,
+        went_back: Option<WentBack>,
+    },
+    Release {
+        unseen_since: Option<Epoch>,
+    },
     Delete,
 }
 
@@ -95,7 +104,8 @@ impl Edit {
                 Some(EventKind::Updated)
             }
             Self::Timeout(_) | Self::Update(_) if is_updated() => Some(EventKind::Updated),
-            Self::RollBack(Some(_)) => Some(EventKind::Restored),
+            Self::KeepSuperseded => Some(EventKind::SetAside),
+            Self::RollBack(Some(_)) | Self::TakeBack { .. } => Some(EventKind::Restored),
             Self::RollBack(None) | Self::SetMemoryAside => Some(EventKind::WentBack),
             Self::ForgetMemory => Some(EventKind::Rebooted),
             _ => None,
@@ -104,7 +114,10 @@ impl Edit {
 
     /// Whether the guest's spaces are opened afresh after it, from the saved state.
     pub(super) fn ends_run(&self) -> bool {
-        matches!(self, Self::RollBack(_) | Self::ForgetMemory | Self::SetMemoryAside)
+        matches!(
+            self,
+            Self::RollBack(_) | Self::TakeBack { .. } | Self::ForgetMemory | Self::SetMemoryAside
+        )
     }
 
     /// A checkpoint or a fork of the present takes `moment`, which the saved state may have left behind.
@@ -164,7 +177,7 @@ impl Edit {
                 schedule::set(machine, machine.profile.wake_every_s, now_unix_ms)
             }
             Self::ExpireMemory => machine.saved.resume = None,
-            Self::RollBack(Some(id)) => {
+            Self::RollBack(Some(id)) | Self::TakeBack { id, .. } => {
                 machine.profile = profile_for(machine, Some(id))?;
                 machine.saved = checkpoint(machine, id)?.snapshot.clone();
             }
@@ -172,8 +185,8 @@ impl Edit {
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::SetMemoryAside => set_aside::memory(machine, writer.last().epoch, now_unix_ms),
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
-            Self::AcceptGoingBack(_) | Self::Unmark => {}
-            Self::None | Self::StayAsleep { .. } | Self::Release | Self::Delete => {}
+            Self::AcceptGoingBack(_) | Self::Unmark | Self::KeepSuperseded => {}
+            Self::None | Self::StayAsleep { .. } | Self::Release { .. } | Self::Delete => {}
         }
         Ok(Detail::None)
     }
@@ -183,6 +196,7 @@ impl Edit {
             Self::RollBack(None) | Self::SetMemoryAside => Some(WentBack::at(now_unix_ms)),
             // Its client has chosen what the machine is to hold.
             Self::RollBack(Some(_)) => None,
+            Self::TakeBack { went_back, .. } => *went_back,
             Self::AcceptGoingBack(at) => before.filter(|it| it.at_unix_ms != *at),
             // Only a client's save makes these.
             Self::StayAsleep { .. }

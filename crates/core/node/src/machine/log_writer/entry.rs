@@ -12,14 +12,14 @@ use super::untold::Untold;
 use super::{Capture, Contents, Edit, Job, WriterTask};
 use crate::calls::Detail;
 use crate::machine::disks::{self, CommitError, DiskPages, FrozenDisk, Packed};
-use crate::machine::schedule;
+use crate::machine::{schedule, superseded};
 use crate::tuning::machine::MARK_TIMEOUT;
 use crate::uploads::{Part, Turn, TurnClass, Upload};
 
 /// An entry that has its pages, and is about to be written.
-struct Entry {
-    machine: Machine,
-    packed: Packed,
+pub(super) struct Entry {
+    pub machine: Machine,
+    pub packed: Packed,
     /// What the root disk's space moves to, if it has pages in this entry.
     disk: Option<Manifest>,
     class: Class,
@@ -32,9 +32,9 @@ struct Entry {
 
 /// What goes into an entry.
 #[derive(Default)]
-struct Pages<'a> {
-    memory: Vec<&'a Frozen>,
-    disk: Option<&'a Frozen>,
+pub(super) struct Pages<'a> {
+    pub memory: Vec<&'a Frozen>,
+    pub disk: Option<&'a Frozen>,
 }
 
 /// The right to upload an entry's pages. One that has next to none needs no turn.
@@ -99,6 +99,7 @@ impl WriterTask {
             Contents::Staged(memory) => {
                 return self.stage_memory(memory, grant).await.map(|()| Ok(Detail::None));
             }
+            Contents::Superseded(arrived) => return self.keep_superseded(arrived, grant).await,
             Contents::Disk(disk) => {
                 let (mut entry, manifest) = self.pack_with_disk(Vec::new(), disk, grant).await?;
                 if !disk.is_overtaken() {
@@ -189,7 +190,7 @@ impl WriterTask {
     }
 
     /// Takes the log's next position for these pages, and uploads those that overflow the entry.
-    async fn pack(&self, pages: Pages<'_>, grant: Grant) -> Result<Entry, CommitError> {
+    pub(super) async fn pack(&self, pages: Pages<'_>, grant: Grant) -> Result<Entry, CommitError> {
         let Grant { turn, class, .. } = grant;
         let turn_class = turn.as_ref().map(|turn| turn.class);
         assert!(
@@ -208,7 +209,7 @@ impl WriterTask {
         let packing = disks::pack(&self.services, &self.writer, &spaces, class, &upload);
         let packed = tokio::select! {
             biased;
-            () = self.deleting.cancelled() => return Err(CommitError::Abandoned),
+            () = self.abandoning.cancelled() => return Err(CommitError::Abandoned),
             packed = packing => packed?,
         };
         let disk = pages.disk.and(packed.manifests.last()).cloned();
@@ -218,7 +219,7 @@ impl WriterTask {
     }
 
     /// Writes an entry whose record has had `edit`, unless it would change nothing.
-    async fn append(
+    pub(super) async fn append(
         &mut self,
         entry: Entry,
         edit: &Edit,
@@ -231,6 +232,7 @@ impl WriterTask {
             root.filter(|_| machine.saved.resume.is_none()).map(|it| it.recovery.clone());
         without_memory.iter().for_each(|it| it.note_dropping_memory());
         machine.held = self.packs_to_hold(&machine.saved.disk, &manifests);
+        superseded::stop_awaiting(&mut machine, self.services.host.parts.bucket.unix_time_ms());
         machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
         let is_needed = {

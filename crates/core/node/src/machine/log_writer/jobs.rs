@@ -96,7 +96,7 @@ impl Jobs {
 
     /// Whether a caller is waiting for one of them, and so for the job that is under way.
     pub fn is_any_awaited(&self) -> bool {
-        self.iter().any(|job| job.reply.is_some() || job.is_awaited)
+        self.iter().any(Job::has_caller)
     }
 
     /// Takes the first job, which there must be, once it may be written.
@@ -205,6 +205,11 @@ impl Job {
         })
     }
 
+    /// Whether a caller is waiting for it. Only a host waits for a superseded guest, and that is in no hurry.
+    pub fn has_caller(&self) -> bool {
+        self.is_awaited || self.reply.is_some() && !matches!(self.contents, Contents::Superseded(_))
+    }
+
     /// Whether it makes a checkpoint or a fork of the present.
     pub fn keeps_its_moment(&self) -> bool {
         matches!(self.edit, Edit::Checkpoint(_) | Edit::Share(None) | Edit::ShareWithVolume { .. })
@@ -212,7 +217,7 @@ impl Job {
 
     /// Whether it ends the epoch, so that nothing may pass it.
     fn is_barrier(&self) -> bool {
-        self.edit.begins_epoch() || matches!(self.edit, Edit::Release | Edit::Delete)
+        self.edit.begins_epoch() || matches!(self.edit, Edit::Release { .. } | Edit::Delete)
     }
 
     /// Whether it only saves a guest that has ended. A caller who waits for that queues another

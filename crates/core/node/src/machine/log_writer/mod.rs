@@ -7,6 +7,7 @@ mod edit;
 mod entry;
 mod jobs;
 mod steps;
+mod superseded;
 mod untold;
 
 use std::sync::atomic::AtomicBool;
@@ -85,9 +86,27 @@ pub struct LogWriter {
     next_wake: Arc<OnceLock<Wake>>,
     /// Shared with every job that has been queued since the last [`LogWriter::cancel_waiting`].
     is_cancelled: Arc<AtomicBool>,
+    abandoning: CancellationToken,
     deleting: CancellationToken,
     failure: tokio::sync::Mutex<mpsc::Receiver<WriterFailure>>,
     _task: Task,
+}
+
+/// Queues entries for another task than the actor. They must not build on the machine's own pages.
+pub struct Submitter {
+    env: Env,
+    orders: mpsc::UnboundedSender<Order>,
+    queue: CommitQueue,
+}
+
+impl Submitter {
+    pub async fn commit(&self, contents: Contents) -> Result<Report, RouteError> {
+        let (reply, replied) = oneshot::channel();
+        let mut job = Job::new(contents, Edit::None, &self.queue, self.env.now());
+        job.reply = Some(reply);
+        drop(self.orders.send(Order::Commit(job)));
+        replied.await.unwrap_or(Err(RouteError::Unanswered))
+    }
 }
 
 impl LogWriter {
@@ -103,12 +122,14 @@ impl LogWriter {
         let name = writer.log().name().name.clone();
         let commits = status.commits.clone();
         let (deleting, wake_order) = (CancellationToken::new(), Arc::<Mutex<WakeOrder>>::default());
+        let abandoning = CancellationToken::new();
         let context = WriterTask {
             services: services.clone(),
             name,
             status,
             failures,
             tenure: tenure.clone(),
+            abandoning: abandoning.clone(),
             deleting: deleting.clone(),
             wake_order: wake_order.clone(),
             writer,
@@ -132,6 +153,7 @@ impl LogWriter {
             wake_order,
             next_wake: Arc::default(),
             is_cancelled: Arc::default(),
+            abandoning,
             deleting,
             failure: failure.into(),
             _task: task,
@@ -160,9 +182,24 @@ impl LogWriter {
 
     /// Writes the machine's tombstone, in place of every entry that has not been sent yet, or is slow to land.
     pub async fn delete(&mut self) -> Result<Report, RouteError> {
-        self.cancel_waiting();
+        self.abandon();
         self.deleting.cancel();
         self.commit(Edit::Delete).await
+    }
+
+    /// Refuses every entry that has not been sent yet, and every later one but a tombstone.
+    pub fn abandon(&mut self) {
+        self.cancel_waiting();
+        self.abandoning.cancel();
+    }
+
+    /// Waits until no entry is in doubt.
+    pub async fn until_settled(&self) {
+        drop(self.commit(Edit::None).await);
+    }
+
+    pub fn submitter(&self) -> Submitter {
+        Submitter { env: self.env.clone(), orders: self.orders.clone(), queue: self.queue.clone() }
     }
 
     /// Whether some job that is not done yet will set the machine's memory to less than `mib`.
@@ -257,7 +294,9 @@ struct WriterTask {
     status: Arc<StatusBoard>,
     failures: mpsc::Sender<WriterFailure>,
     tenure: Tenure,
-    /// Cancelled once a tombstone is waiting to be written.
+    /// Cancelled once a tombstone is waiting to be written, or the machine has been taken.
+    abandoning: CancellationToken,
+    /// Cancelled only for a tombstone, which need not know whether the entry before it landed.
     deleting: CancellationToken,
     wake_order: Arc<Mutex<WakeOrder>>,
     writer: Writer,
@@ -285,7 +324,7 @@ impl WriterTask {
                 continue;
             }
             let mut job = self.jobs.next(&self.services, &self.status.commits).await;
-            if matches!(job.edit, Edit::Release | Edit::Delete) && !self.is_cancelled(&job) {
+            if matches!(job.edit, Edit::Release { .. } | Edit::Delete) && !self.is_cancelled(&job) {
                 let resigned = Box::pin(self.resign(&job.edit)).await;
                 return job.reply.take().into_iter().for_each(|it| drop(it.send(resigned.clone())));
             }
@@ -354,7 +393,7 @@ impl WriterTask {
 
     /// A new timeout builds on no pages, and the old one could kill the rebooted machine.
     fn is_cancelled(&self, job: &Job) -> bool {
-        let is_spared = matches!(job.edit, Edit::Timeout(_)) && !self.deleting.is_cancelled();
+        let is_spared = matches!(job.edit, Edit::Timeout(_)) && !self.abandoning.is_cancelled();
         job.is_cancelled.load(SeqCst) && !is_spared
     }
 
@@ -383,12 +422,17 @@ impl WriterTask {
         // So this host stops showing the machine as its own first.
         let last = self.status.update(|it| it.record.take());
         self.tenure.end();
-        let resigned = match edit {
-            Edit::Delete => self.writer.delete(Class::Waiting).await,
-            _ => {
-                let released = Machine { owner: None, held: Vec::new(), ..self.machine().clone() };
+        let resigned = match *edit {
+            Edit::Release { unseen_since } => {
+                let released = Machine {
+                    owner: None,
+                    held: Vec::new(),
+                    unseen_since,
+                    ..self.machine().clone()
+                };
                 self.writer.resign(State::Machine(released.into()), Class::Waiting).await
             }
+            _ => self.writer.delete(Class::Waiting).await,
         };
         let Ok(record) = resigned else {
             self.status.set_rules_final(false);

@@ -163,7 +163,7 @@ impl WriterTask {
 
     fn need_of(&self, job: &Job) -> Need {
         let pages = job.contents.unsaved_weight();
-        let is_awaited = job.reply.is_some() || job.is_awaited || self.jobs.is_any_awaited();
+        let is_awaited = job.has_caller() || self.jobs.is_any_awaited();
         let class = match job.contents {
             Contents::Disk(_) => return self.need_of_disk(pages, job.reply.is_some()),
             _ if is_awaited => TurnClass::AwaitedMemory,

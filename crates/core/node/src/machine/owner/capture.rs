@@ -287,7 +287,8 @@ impl Owner<'_> {
         let is_first = std::mem::take(&mut self.run().has_new_memory);
         let runs_on = matches!(save.purpose, SaveFor::Flush | SaveFor::Snapshot);
         let date = self.recovery().capture(!runs_on && !save.is_hung);
-        Ok((Capture::new(&self.spaces, date, resume, save.gate.guest.platform(), is_first), pause))
+        self.captured_on = save.gate.guest.platform();
+        Ok((Capture::new(&self.spaces, date, resume, self.captured_on, is_first), pause))
     }
 
     /// Returns the guest's device state, and whether it has parked as well as it can.

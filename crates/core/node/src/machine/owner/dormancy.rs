@@ -7,6 +7,7 @@ use roost_types::LogName;
 use super::{Guest, Owner, machine_of};
 use crate::machine::context::ActorContext;
 use crate::machine::dormant::{CleanupDue, Dormant, Storage};
+use crate::machine::superseded::{self, Arrival};
 use crate::tuning::machine::{DORMANT_AFTER, DORMANT_IF_UNWOKEN_AFTER};
 
 impl<'a> Owner<'a> {
@@ -17,7 +18,7 @@ impl<'a> Owner<'a> {
         let volume =
             dormant.volume.as_ref().zip(machine_of(writer.last()).settings.volume.as_ref());
         let volume = volume.map(|(packed, name)| packed.unpack(fence, LogName::volume(name)));
-        context.lease = dormant.lease.clone();
+        (context.lease, context.exposure) = (dormant.lease.clone(), dormant.exposure.clone());
         dormant.console.iter().for_each(|kept| context.status.console.restore(kept));
         context.status.update(|it| {
             (it.record, it.suspended_in) =
@@ -40,8 +41,9 @@ impl<'a> Owner<'a> {
         // The owner queues no commit while it waits here.
         let mut saved_at = None;
         loop {
-            let is_saved = self.context.status.commits.is_empty();
-            saved_at = saved_at.or(is_saved.then(|| self.env.now()));
+            let is_saved = self.context.status.commits.is_empty()
+                && self.arrivals.iter().all(Arrival::is_over);
+            saved_at = saved_at.or(Some(self.env.now())).filter(|_| is_saved);
             self.env.sleep(if is_saved { delay } else { DORMANT_IF_UNWOKEN_AFTER }).await;
             // The packs that a commit has dropped are deleted only if a renewal follows it.
             if saved_at.is_some_and(|at| at < self.context.lease.renewed_at())
@@ -74,6 +76,8 @@ impl<'a> Owner<'a> {
             lease: self.context.lease.clone(),
             suspended_in: status.suspended_in,
             history: self.history,
+            exposure: self.context.exposure.clone(),
+            next_expiry_unix_ms: superseded::next_expiry_unix_ms(machine),
             console: self.context.status.console.copy(),
             position: record.position,
             storage: Storage::of(&log, machine),

@@ -46,6 +46,13 @@ impl Owner<'_> {
                 return answer(reply, answer_repeated_create(self.context, &record, &offer.create));
             }
             Command::Take { .. } => return answer(reply, Ok(self.report())),
+            Command::KeepSuperseded { from, guest } => {
+                return self.keep_superseded(from, *guest, by, reply).await;
+            }
+            Command::Expire => {
+                self.drop_expired();
+                Edit::None
+            }
             Command::Wake => return self.wake_for_call(reply).await,
             Command::Release { .. } => return self.release(by, reply).await,
             Command::Restore { .. } | Command::Delete | Command::Reboot => {
@@ -75,11 +82,7 @@ impl Owner<'_> {
             Command::Checkpoint { id } => Edit::Checkpoint(id),
             Command::Share { checkpoint } => Edit::Share(checkpoint),
             // Every change that has been acknowledged is in the record, so no commit is waited for.
-            Command::ListCheckpoints => {
-                let detail =
-                    Detail::Checkpoints(log_writer::checkpoints_of(machine_of(&self.record())));
-                return answer(reply, Ok(Report { detail, ..self.report() }));
-            }
+            Command::ListCheckpoints => return answer(reply, Ok(self.report_checkpoints())),
             Command::DropCheckpoint { id } => Edit::DropCheckpoint(id),
             Command::ForkCleanup(ForkCleanup::OfVolume(birth, step)) => {
                 self.clean_up_volume(birth, *step, reply);
@@ -97,6 +100,11 @@ impl Owner<'_> {
         self.settle();
         self.log_writer.submit(Contents::None, edit, Some(reply));
         Continue(())
+    }
+
+    fn report_checkpoints(&self) -> Report {
+        let detail = Detail::Checkpoints(log_writer::checkpoints_of(machine_of(&self.record())));
+        Report { detail, ..self.report() }
     }
 
     /// Sees to the volume and the sync that `command` needs before it can begin.
@@ -202,7 +210,13 @@ impl Owner<'_> {
     /// Marks a valid command as begun, unless its caller has been told that it had no effect.
     pub(super) fn accept(&self, command: &Command, envelope: &Envelope) -> Result<(), RouteError> {
         self.validate(command, envelope)?;
-        envelope.begin(self.env.now()).then_some(()).ok_or_else(|| self.busy_for_too_long())
+        if !envelope.begin(self.env.now()) {
+            return Err(self.busy_for_too_long());
+        }
+        if command.shows_machine(envelope.preconditions.call) {
+            self.context.exposure.show();
+        }
+        Ok(())
     }
 
     /// The same for a command that would cut other work short, so that one which is sure to be refused
@@ -317,9 +331,14 @@ impl Owner<'_> {
         // Answers that the guest has already given get out while its state is uploaded.
         self.settle();
         let uploading = Phase::Ending(End::Release, EndStep::AwaitingCommits);
-        let _ = self.step(uploading, self.log_writer.commit(Edit::None)).await;
+        let uploaded = self.step(uploading, self.log_writer.commit(Edit::None)).await;
+        // Another host has taken the machine, so that state is to be set aside.
+        if matches!(uploaded, Ok(Err(RouteError::Unanswered))) {
+            return Break(());
+        }
         self.stop_answering(Next::Release).await;
-        let released = self.log_writer.commit(Edit::Release).await;
+        let unseen_since = self.context.exposure.hand_on();
+        let released = self.log_writer.commit(Edit::Release { unseen_since }).await;
         let released = released.map(|report| Report { detail, ..report });
         while stays_awake
             && let Some((_, _, reply)) = self.next_to_join(Phase::Ended(Next::Release))

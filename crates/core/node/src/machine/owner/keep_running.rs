@@ -81,6 +81,11 @@ impl Owner<'_> {
     /// Acts on that answer, once the machine has gone back to saved state.
     pub(super) fn carry_on_after_crash(&mut self, must_run: bool) {
         self.wake_at = self.last_crash.as_ref().filter(|_| must_run).map(|it| it.at + it.pause);
+        self.mark_to_run(must_run);
+    }
+
+    /// Queues or takes back the mark of a machine that has no guest.
+    pub(super) fn mark_to_run(&mut self, must_run: bool) {
         if must_run != machine_of(&self.record()).keeps_running {
             self.timer.begin_run(self.env.now());
             let drops_timeout = self.timer.is_unset();

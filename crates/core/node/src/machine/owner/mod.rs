@@ -24,6 +24,7 @@ mod periodic_sync;
 mod reasons;
 mod reclaim;
 mod roll_back;
+mod supersede;
 mod sync;
 mod sync_progress;
 mod tick;
@@ -41,7 +42,7 @@ use parking_lot::Mutex;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Env, Epoch, Instant, Settings, Task};
+use roost_types::{Env, Epoch, Instant, Platform, Settings, Task};
 
 use self::alarm::Alarms;
 use self::events::Event;
@@ -57,10 +58,11 @@ use super::gate::RequestGate;
 use super::log_writer::{LogWriter, WriterFailure, checkpoint};
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
-use super::phase::{Next, Phase, StartStep, WakeFor};
+use super::phase::{Phase, StartStep, WakeFor};
 use super::recovery_point::RecoveryPoint;
 use super::sealed;
 use super::status::Status;
+use super::superseded::Arrival;
 use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Detail, Report};
 
@@ -104,6 +106,10 @@ pub(super) struct Owner<'a> {
     history: WakeHistory,
     /// When the guest was last saved because the lease was at risk.
     saved_ahead_at: Instant,
+    /// What the memory was last captured on.
+    captured_on: Option<Platform>,
+    /// The earlier owners' guests that are being read.
+    arrivals: Vec<Arrival>,
 }
 
 enum Guest {
@@ -171,6 +177,8 @@ impl<'a> Owner<'a> {
             }),
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
+            captured_on: machine.saved.platform,
+            arrivals: Vec::new(),
             wake_at: machine.keeps_running.then(|| context.machines.env.now()),
             unfenced: (machine.settings.volume.is_some())
                 .then(|| Box::new(Unfenced::new(context.machines.env.now()))),
@@ -235,13 +243,13 @@ impl<'a> Owner<'a> {
             tokio::task::coop::consume_budget().await;
             event = self.next_event(is_message).await;
         }
-        if self.context.machines.dormant(&self.context.name).is_none() {
-            self.note_if_lost();
-            Box::pin(self.stop_answering(Next::Nothing)).await;
+        let console = self.context.status.console.clone();
+        match self.context.machines.dormant(&self.context.name) {
+            None => Box::pin(self.let_go()).await,
+            Some(_) => self.enter(Phase::Unowned),
         }
-        self.enter(Phase::Unowned);
         // This actor may go on to serve another user's machine of the same name.
-        self.context.status.console.clear();
+        console.clear();
     }
 
     /// Handles one event. The larger futures are boxed, to keep a sleeping machine's task small.
@@ -395,5 +403,6 @@ fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
         record: context.status.last_commit.clone(),
         profile: machine_of(record).profile.clone(),
         is_over: AtomicBool::new(false),
+        exposure: context.exposure.clone(),
     })
 }

@@ -8,8 +8,7 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use roost_fence::index::Intent;
-use roost_types::{Code, LogName};
+use roost_types::Code;
 
 use super::roll_back::Loss;
 use super::{Owner, Step};
@@ -101,21 +100,6 @@ impl Owner<'_> {
         }
         self.context.mailbox.put_back(message);
         self.reclaim().await
-    }
-
-    /// Records a guest or an unsaved sleep that is lost because another host has the machine. The log
-    /// is swept too, since that state may be half uploaded.
-    pub(super) fn note_if_lost(&self) {
-        let (status, log) = (self.status(), LogName::machine(&self.context.name));
-        let birth = status.record.as_ref().and_then(|record| record.birth());
-        if let Some(birth) = birth.filter(|_| status.is_awake()) {
-            self.context.machines.fence.sweep_later(Intent { log, position: birth.position });
-        }
-        if status.has_unsaved_sleep || status.gate.is_some() {
-            tracing::warn!(machine = %self.context.name, "lost a guest; another host took its machine");
-            metrics::counter!("roost_guests_lost_total", "why" => "taken").increment(1);
-            self.context.machines.note_taken();
-        }
     }
 
     /// The answer to a message that came under another lease than the machine's.

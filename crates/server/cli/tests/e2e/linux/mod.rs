@@ -34,6 +34,7 @@ mod sizes;
 mod ssh;
 mod starting;
 mod state;
+mod superseded;
 mod thawing;
 mod trouble;
 mod tunnels;

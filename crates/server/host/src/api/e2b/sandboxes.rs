@@ -439,6 +439,7 @@ mod tests {
             let machine = MachineInfo {
                 platform: None,
                 unresumed: None,
+                superseded: None,
                 labels: None,
                 wake_every_s: 0,
                 sleeps_while_waiting: false,
@@ -479,6 +480,7 @@ mod tests {
                 let machine = MachineInfo {
                     platform: None,
                     unresumed: None,
+                    superseded: None,
                     labels: None,
                     wake_every_s: 0,
                     sleeps_while_waiting: false,
