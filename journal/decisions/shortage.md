@@ -44,6 +44,14 @@ Growth is stopped first, which takes no time, and room is made afterwards.
   Every step of a sleep, a move or a flush now takes at most a quarter of what is available.
 - In the simulator, a host took back the machine that it had just released, since the room which that left made it the first choice again. A host now offers no more room while a machine gives way.
 
+## With a real limit
+
+`scripts/emulated-host linux::shortage::a_guest_that_grows` gives a guest 100 MiB before the reserve, and has it write 300 MiB beside a larger neighbour. With `51536816` the kernel killed
+both guests, the neighbour first. With the halt, the grower was put to sleep, and went on in the same epoch once there was room.
+
+One more run, on cores that were overloaded, did not end. The guest was halted twice, nothing was killed, and it wrote all 300 MiB, so the test waited for a sleep that was never needed.
+The test sets its limit from what the host uses at one moment, which probably included buffers that were freed later. It has yet to be made independent of those.
+
 ## What it does not cover
 
 A probe cannot be halted, and nor can another program. For those the host moves machines or puts them to sleep, which may be too slow.
