@@ -59,7 +59,6 @@ has_git_history() {
     works "this checkout lacks the commits of earlier builds" git cat-file -e '8c13f9e^{commit}'
 }
 
-has_format_2() { [[ -x target/old-builds/format-2/roost ]] || lack "scripts/old-build 2 has not been run"; }
 
 has_loop_devices() {
     has_programs mke2fs && works "no filesystem can be mounted from a file" unshare --mount sh -c \

@@ -1,6 +1,6 @@
 # L1541. A machine whose image is of format 2 or older can overwrite its volume as it boots
 
-**State:** open
+**State:** fixed
 
 **Found by:** a reading of what the fixes of [L10](L10-small-volume-has-no-journal.md) and [L11](L11-volume-with-data-formatted.md) had left.
 
@@ -11,19 +11,17 @@ Another mounted an unchecked filesystem with no journal for writing. With an ima
 
 ## Cause
 
-A machine keeps its image's init. Both fixes are in `e1e08864`, which the last builds of formats 3, 4, 5 and 6 all have.
+A machine kept its image's init. Both fixes are in `e1e08864`, which the last builds of formats 3, 4, 5 and 6 all have.
 
-## Why it stays
+## Fix
 
-No fix was built. These were considered.
+[The host supplies init at every boot](../decisions/supplied-init.md). Only a boot formats or mounts a volume, so an old init that is resumed can do neither.
+Refusing such boots was the other choice. It would have kept the data, but left those machines unable to start.
 
-| Option | Objection |
-| --- | --- |
-| The host refuses writes to such a volume, or shows a false first page, until the boot has ended | `/etc/rc.local` runs before then, and the host cannot tell it from init. So a script that checks or mounts its own filesystem would break, in today's images too. |
-| The same, for old images only | The boot area does not say which init an image has. The host would have to search the root disk, with code that serves only those builds. |
-| The host supplies init at each boot | That is a new design, in which every init must work with every older kernel and agent. |
+## Tests
 
-## Known issue
+`a_reboot_updates_a_machines_agent_and_kernel_and_a_list_says_which_need_one` shows that the disk's own init is not run. The tests in `linux::volumes` hold the two rules.
 
-A Linux machine whose image was made at format 1 or 2 formats a volume whose first 4 KiB are zeros, though it has other data. After a crash it also writes to a filesystem that you made without a journal, which can spoil its files.
-Make the image again, and new machines from it. `scripts/old-build 2 && testing/blackbox/known-bugs/run L1541` shows it. Without that old build, `scripts/test` reports the test as skipped.
+## Cost
+
+A host of format 6 still runs the image's init, so the fix holds once every host is upgraded.

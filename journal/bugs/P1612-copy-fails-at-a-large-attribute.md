@@ -1,6 +1,6 @@
 # P1612. `COPY` fails at a file with over 4 KiB of extended attributes
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fix for W1558.
 
@@ -15,11 +15,15 @@ forgives only `EOPNOTSUPP`.
 
 It is a regression of `9e7064dd`, the fix for W1558. Before that, no attribute was sent and the build succeeded.
 
-## What was tried
+## Fix
 
-No fix was tried: it was found too late to test one.
+New filesystems have ext4's `ea_inode`, with which an attribute may have 64 KiB. That cannot be turned on while a filesystem is mounted. So a build on an
+older image leaves out a `user.*` attribute that does not fit, and says so in its log.
 
-## Known issue
+## Test
 
-`COPY` of a file whose `user.*` attributes take over about 4 KiB together fails the build with "No space left on device". The error names the file and the attribute.
-Remove that with `setfattr -x`. `testing/blackbox/known-bugs/run P1612` shows it.
+`a_copy_from_the_context_keeps_hard_links_and_capabilities`
+
+## Cost
+
+None was found.

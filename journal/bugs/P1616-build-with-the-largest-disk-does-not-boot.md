@@ -1,6 +1,6 @@
 # P1616. A build with a very large root disk does not boot
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of image builds.
 
@@ -11,16 +11,19 @@ once in three at 600,000 MiB, and in none of four at 100 GiB or less. Machines o
 
 ## Cause
 
-It is not confirmed. The guest works for about 8 s and is then idle until its time is up, so it is stalled and not slow. That boot grows the filesystem. A build's disk holds a guest's writes back
-at twice `COMMIT_AT_PAGES`, and nothing commits during `boot_aside` in `crates/vm/image/src/builder.rs`. That is the likely cause.
+That boot grows the filesystem. A build's disk holds a guest's writes back at twice `COMMIT_AT_PAGES`, and nothing committed during `boot_aside`
+in `crates/vm/image/src/builder.rs`. So the guest stalled until its time was up.
 
 It is no regression: `4f9b157d` does the same at 1 TiB.
 
-## What was tried
+## Fix
 
-No fix was tried: it was found too late to test one.
+A build commits while any of its guests starts, as it does during a step.
 
-## Known issue
+## Test
 
-A Dockerfile's build with a `--disk-mib` of about 200,000 or more can fail with "it did not boot". Build the image with a smaller disk, and ask for the large one when you make a machine.
-`testing/blackbox/known-bugs/run P1616` shows it.
+`a_step_runs_on_the_largest_disk`
+
+## Cost
+
+None.

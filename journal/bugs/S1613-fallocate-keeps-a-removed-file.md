@@ -1,6 +1,6 @@
 # S1613. An image keeps a removed file's data in blocks that `fallocate` has reserved
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fix for S1550, of which this is the rest.
 
@@ -14,11 +14,15 @@ One step wrote a key and removed it. A later one made a swap file with `fallocat
 
 It is no regression: before the fix for S1550, no free block was wiped either.
 
-## What was tried
+## Fix
 
-No fix was tried: it was found too late to test one. The wipe would have to find each file's unwritten extents.
+The wipe also walks the extent tree of every inode that is in use, and zeroes each extent that is reserved and unwritten. A file reads as zeros there in any case.
+Wiping after each step would have missed a removal and a `fallocate` in one step.
 
-## Known issue
+## Test
 
-If a build's step removes a file, and `fallocate` then reserves its blocks, as for a swap file, its data stays in the image. Root in any machine of that image can read it from `/dev/vda`.
-Make such a file with `dd if=/dev/zero`, or use the secret only in a stage that the image is not built on. `testing/blackbox/known-bugs/run S1613` shows it.
+`a_removed_files_blocks_are_found_though_fallocate_has_reserved_them`, on a filesystem of 32 MiB.
+
+## Cost
+
+The wipe reads the tables of inodes, a page for every 16 files. Images that were made earlier keep such data.

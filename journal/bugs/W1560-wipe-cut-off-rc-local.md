@@ -16,12 +16,12 @@ The wipe then boots a guest of its own. That ran `rc.local` with no network, and
 
 ## Fix
 
-That guest has the network, as the image's last boot does, and is frozen only once `/etc/rc.ready` has ended. An image with no `rc.ready` can still be cut off, which is W1561.
+At first that guest was frozen only once `/etc/rc.ready` had ended. Since the fix of [W1561](W1561-build-cuts-off-rc-local.md) it does not run the script at all.
 
 ## Test
 
-`a_wipe_that_boots_a_guest_of_its_own_waits_for_rc_ready`
+`rc_local_runs_in_a_build_only_if_rc_ready_says_when_it_is_done`
 
 ## Cost
 
-Such a build waits for `rc.ready` twice.
+None.

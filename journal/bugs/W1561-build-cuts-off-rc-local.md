@@ -1,6 +1,6 @@
 # W1561. A build can leave the work of `/etc/rc.local` half done in its image
 
-**State:** open
+**State:** fixed
 
 **Found by:** looking for the rest of W1560, which a separate test of image builds found.
 
@@ -16,11 +16,19 @@ however far the script has got. The wipe does the same if it has to boot a guest
 
 For the wipe this is a regression of `9e7064dd`, the fix for S1550. For steps it is older than that change.
 
-## What was tried
+It was wider than that. The last boot ran the script too, so with only one stage a machine of another size booted from a disk with the work half done.
 
-No fix was tried: it was found too late to test one.
+## Fix
 
-## Known issue
+A build's guests have names that no machine can have (`Role` in `crates/guest/init/src/protocol.rs`). Init runs the script in no step, and before the snapshot
+only if the image has `/etc/rc.ready`. Otherwise it runs it when the guest is first given a machine's name. A new field in `Refresh` was the other choice, but
+a host of format 6 must start the script too when it resumes such an image, and it sends only a name.
 
-A build runs an `/etc/rc.local` that comes from its base, an earlier stage or a cached step. If the image has no `/etc/rc.ready`, what that script had half done can stay in the image, and the build succeeds.
-Write the script so that it can be cut off and run again. `testing/blackbox/known-bugs/run W1561` shows it.
+## Test
+
+`rc_local_runs_in_a_build_only_if_rc_ready_says_when_it_is_done`, and `the_script_runs_once_and_in_a_build_only_if_it_tells_when_it_is_done`.
+
+## Cost
+
+Without `rc.ready`, each new machine does the script's work itself, and a template's start command does not find what the script starts.
+A build's guest is called `1-build`, and no longer `build-0`.

@@ -1,6 +1,6 @@
 # W1614. `ADD` leaves some tar files in zstd packed, and does not say so
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the fix for W1554, of which this is the rest.
 
@@ -15,11 +15,15 @@ because it cannot be decompressed, probably for the size of its window. The test
 
 It is no regression: builds did the same before the fix for W1554.
 
-## What was tried
+## Fix
 
-No fix was tried: it was found too late to test one.
+`ADD` now unpacks zstd, with the decoder of many frames that container images' layers already had. A zstd file whose start cannot be decoded fails the step,
+since it may be a tar file. Every step has its host's `archive`, so the guess by a file's name is gone.
 
-## Known issue
+## Test
 
-`ADD` of a tar file in zstd should fail and say so. One that `pzstd` made is copied packed instead, with no warning. So can one that `zstd --long=31` made, if its name does not tell its format.
-Use gzip, bzip2 or xz. `testing/blackbox/known-bugs/run W1614` shows it.
+`add_tells_a_tar_file_by_its_contents_and_never_leaves_one_packed`
+
+## Cost
+
+A file with a window of over 128 MiB needs `COPY`, even if it is no tar file.

@@ -1,6 +1,6 @@
 # W1615. A copy of a whole `FROM scratch` stage replaces the image's accounts
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of image builds.
 
@@ -15,11 +15,15 @@ A stage's steps run in a guest, and `prepare_image` in `crates/guest/init/src/fi
 
 It is no regression: `4f9b157d` does the same.
 
-## What was tried
+## Fix
 
-No fix was tried: it was found too late to test one.
+The first boot records the files and directories that it has made from nothing, with their modes and contents. A copy of a directory leaves out `/.roost`, and each
+of those that is unchanged and holds nothing else. A file that the `COPY` names is still copied.
 
-## Known issue
+## Tests
 
-A `FROM scratch` stage also holds files of Roost's. So `COPY --from=STAGE / /` replaces the image's `/etc/passwd`, `/etc/group` and `/etc/shadow`, and leaves only root and `user`, with no warning.
-Copy the stage's directories by name. `testing/blackbox/known-bugs/run W1615` shows it.
+`a_copy_of_a_stage_leaves_out_only_what_roost_added`, and `user_is_there_from_the_first_step_with_the_rights_that_the_steps_leave_it`.
+
+## Cost
+
+An empty `/tmp` that a scratch stage was given on purpose is left out too, if it has the mode that Roost gives it. Every image has its own.

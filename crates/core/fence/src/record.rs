@@ -199,6 +199,8 @@ tagged! {
         /// are here only so that the next capture has less to upload.
         pub staged: Manifest,
     } tagged {
+        /// What `memory` runs, from format 7. It stays for as long as `platform` does.
+        ignorable software: Option<Box<roost_types::Software>>,
     }
 }
 
@@ -591,6 +593,7 @@ impl Machine {
         let mut row = MachineRow::new(epoch, owner, self.settings.clone(), self.saved.platform);
         row.labels = PackedLabels::if_small(self.profile.labels.pairs());
         row.project.clone_from(&self.profile.project);
+        row.software = self.saved.software.as_ref().map(|it| it.id);
         row.wake_every_s = self.profile.wake_every_s;
         let kept_mib =
             self.snapshots().map(Snapshot::memory_mib).fold(self.larger_guest_mib, u32::max);

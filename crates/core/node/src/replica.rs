@@ -73,6 +73,8 @@ impl Replica {
         let is_news = match (self.gossip.get(log), &row.value) {
             (None, Value::Gone) => false,
             (None, _) => true,
+            // Only its stamp tells one image of a name from the next.
+            (Some(known), Value::Image) => known.stamp < row.stamp,
             (Some(known), _) => known.stamp < row.stamp && known.value != row.value,
         };
         if is_news && row.machine().is_some() && !self.is_orphan(&row) {

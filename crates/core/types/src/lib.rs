@@ -20,6 +20,7 @@ mod row;
 mod runtime;
 mod schedule;
 mod settings;
+mod software;
 mod steady_clock;
 mod trace;
 pub mod tuning;
@@ -45,6 +46,7 @@ pub use runtime::REMOVED_SAFEGUARDS;
 pub use runtime::{SystemRuntime, TokioTimeRuntime};
 pub use schedule::Schedule;
 pub use settings::{Drivers, Ports, Settings, Shape, Update};
+pub use software::{Software, SoftwareId};
 pub use trace::TraceId;
 
 /// `text` without what a file puts around one line: a byte order mark, and line endings.

@@ -70,6 +70,8 @@ tagged! {
         ignorable kept_memory_mib: u32,
         /// For a sandbox or a project's machine, the epochs that its name had used up before it. Otherwise 0.
         ignorable earlier_epochs: u64,
+        /// What its saved Linux memory runs, if that is known. Only a boot or a restore changes it.
+        ignorable software: Option<crate::SoftwareId>,
     }
 }
 

@@ -1,21 +1,27 @@
-//! The program that every Linux guest has in `/.roost`. It is static, so it asks nothing of the image.
+//! The program that every Linux guest has in `/.roost`. The host supplies it at each boot.
 //! The name of the link through which it is run says what it is to be.
 
-use std::ffi::OsStr;
+use std::ffi::{CString, OsStr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use roost_init::defaults::Defaults;
 use roost_init::programs::{
-    AGENT, ARCHIVE, ENTRYPOINT, INIT, SET_DEFAULTS, SSH_SERVER, YIELD_USER,
+    AGENT, ARCHIVE, ENTRYPOINT, IN_RAM_DISK, INIT, SET_DEFAULTS, SSH_SERVER, YIELD_USER,
 };
 
 fn main() -> ExitCode {
     let mut arguments = std::env::args_os();
     let path = PathBuf::from(arguments.next().unwrap_or_default());
     let done = match path.file_name().and_then(OsStr::to_str) {
-        Some(INIT) if std::process::id() == 1 => roost_init::main(),
-        Some(AGENT) => roost_agent::run().map(drop).map_err(Into::into),
+        Some(name @ (IN_RAM_DISK | INIT)) if std::process::id() == 1 => {
+            show_as(INIT);
+            roost_init::main(name == IN_RAM_DISK)
+        }
+        Some(AGENT) => {
+            show_as(AGENT);
+            roost_agent::run().map(drop).map_err(Into::into)
+        }
         Some(ENTRYPOINT) => Err(Defaults::read().exec_entrypoint(arguments.collect())),
         Some(SET_DEFAULTS) => Defaults::replace(&arguments.next().unwrap_or_default()),
         Some(YIELD_USER) => roost_agent::yielding::run(arguments.next().as_deref()),
@@ -29,4 +35,9 @@ fn main() -> ExitCode {
     let Err(error) = done else { return ExitCode::SUCCESS };
     eprintln!("{}: {error:#}", path.display());
     ExitCode::FAILURE
+}
+
+/// `ps` would otherwise show the name of the file that the process was started from.
+fn show_as(name: &str) {
+    let _ = CString::new(name).map(|name| rustix::thread::set_name(&name));
 }

@@ -13,13 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::User;
 
-/// The file in [`HOME`](crate::HOME) that holds the [`Defaults`], as JSON. It is only ever read by
-/// the `roost` that wrote it, since an image keeps its init and agent.
+/// The file in [`HOME`](crate::HOME) that holds the [`Defaults`], as JSON. Later releases
+/// read it too, so each new field needs a default.
 pub const FILE: &str = "defaults.json";
 /// The variable that brings a command's own `PATH` past `/etc/profile`, in place of the image's.
 pub const OWN_PATH: &str = "ROOST_PATH";
 /// It sorts first, so that the image's own scripts add to the `PATH` that it sets.
-const PROFILE_SCRIPT: &str = "00-roost-path.sh";
+pub(crate) const PROFILE_SCRIPT: &str = "/etc/profile.d/00-roost-path.sh";
 
 /// What commands and the service get, unless they ask for something else.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,7 +61,8 @@ impl Defaults {
     pub fn replace(json: &OsStr) -> anyhow::Result<()> {
         let json = json.as_encoded_bytes();
         let defaults: Self = serde_json::from_slice(json).context("those are no defaults")?;
-        defaults.prepare()?;
+        defaults.make_directory()?;
+        defaults.keep_path()?;
         crate::run_directory::keep().context("cannot keep the directories in /run")?;
         // The agent may be reading the file.
         let file = Path::new(crate::HOME).join(FILE);
@@ -92,16 +93,23 @@ impl Defaults {
         }
     }
 
-    /// Makes the directory, as Docker would, and keeps the `PATH` in login shells, where
-    /// `/etc/profile` replaces it.
-    pub(crate) fn prepare(&self) -> anyhow::Result<()> {
-        if let Some(directory) = &self.directory {
-            fs::create_dir_all(directory).context("cannot make the image's WORKDIR")?;
+    /// Makes the directory, as Docker would.
+    pub(crate) fn make_directory(&self) -> anyhow::Result<()> {
+        let made = self.directory.iter().try_for_each(fs::create_dir_all);
+        made.context("cannot make the image's WORKDIR")
+    }
+
+    /// Keeps the `PATH` in login shells, where `/etc/profile` replaces it.
+    pub(crate) fn keep_path(&self) -> anyhow::Result<()> {
+        let script = profile_script(self.environment.get("PATH").map(String::as_str));
+        if fs::read(PROFILE_SCRIPT).is_ok_and(|it| it == script.as_bytes()) {
+            return Ok(());
         }
-        let (scripts, path) = (Path::new("/etc/profile.d"), self.environment.get("PATH"));
-        let script = profile_script(path.map(String::as_str));
-        fs::create_dir_all(scripts)
-            .and_then(|()| fs::write(scripts.join(PROFILE_SCRIPT), script))
+        // A full disk must not leave half of it.
+        let staged = Path::new(PROFILE_SCRIPT).with_extension("new");
+        fs::create_dir_all("/etc/profile.d")
+            .and_then(|()| fs::write(&staged, script))
+            .and_then(|()| fs::rename(&staged, PROFILE_SCRIPT))
             .context("cannot keep the PATH for login shells")
     }
 }

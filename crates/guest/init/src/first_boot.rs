@@ -1,29 +1,94 @@
 //! Adds what a root filesystem from elsewhere lacks. This happens once, while the image is made.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, chown, symlink};
-use std::path::Path;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, chown, symlink};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use serde::{Deserialize, Serialize};
 
 use crate::accounts::Accounts;
-use crate::defaults::Defaults;
+use crate::defaults::{Defaults, PROFILE_SCRIPT};
 use crate::protocol::HOST;
-use crate::{HOME, USER, hosts, modules, programs, report, volume};
+use crate::setup::carry_on;
+use crate::{USER, hosts, modules, programs, volume};
 
-/// Takes every step that it can, since an image that is odd in one way still needs the others.
-pub fn prepare_image() -> anyhow::Result<()> {
-    let done = Path::new(HOME).join("prepared");
-    if done.exists() {
-        return Ok(());
+/// It is written last. Since format 7 it lists the files that were made from nothing.
+const PREPARED: &str = "/.roost/prepared";
+/// What init may add, with the directories above each.
+const ADDED: [&str; 13] = [
+    "/etc/group",
+    "/etc/hostname",
+    hosts::PATH,
+    "/etc/mtab",
+    "/etc/passwd",
+    "/etc/resolv.conf",
+    "/etc/shadow",
+    "/etc/sudoers.d/roost",
+    "/home/user",
+    "/root",
+    "/tmp",
+    volume::MOUNT_POINT,
+    PROFILE_SCRIPT,
+];
+/// These are not the image's own, whoever made them: mount points, and a script that each step writes again.
+const ALWAYS_ADDED: [&str; 6] = ["/dev", "/lost+found", "/proc", "/run", "/sys", PROFILE_SCRIPT];
+
+/// A root filesystem that has never been booted.
+pub(crate) struct Unprepared {
+    missing: Vec<PathBuf>,
+}
+
+/// A file's mode, its owner, its group, and its contents or its target.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Description(u32, u32, u32, Vec<u8>);
+
+impl Description {
+    fn of(path: &Path) -> Option<Self> {
+        let file = fs::symlink_metadata(path).ok()?;
+        let contents = match file.is_file() {
+            true => fs::read(path).ok()?,
+            false => fs::read_link(path).unwrap_or_default().into_os_string().into_vec(),
+        };
+        Some(Self(file.mode(), file.uid(), file.gid(), contents))
     }
-    let accounts = || add_accounts().context("cannot add the accounts");
-    let defaults = || Defaults::read().prepare();
-    for step in [add_directories, add_system_files, accounts, modules::link, defaults] {
-        step().unwrap_or_else(|error| report(format_args!("roost-init: {error:#}")));
+}
+
+impl Unprepared {
+    /// This comes before any change to the filesystem.
+    pub(crate) fn find() -> Option<Self> {
+        (!Path::new(PREPARED).exists()).then(|| {
+            let added =
+                Vec::from_iter(ADDED.map(Into::into).into_iter().chain([modules::usual_place()]));
+            let paths = added.iter().flat_map(|it: &PathBuf| it.ancestors());
+            let missing = paths.filter(|it| fs::symlink_metadata(it).is_err());
+            Self { missing: missing.map(Into::into).collect() }
+        })
     }
-    Ok(fs::write(done, "")?)
+
+    /// Takes every step that it can, since an image that is odd in one way still needs the others.
+    pub(crate) fn prepare(self) -> anyhow::Result<()> {
+        carry_on(add_directories());
+        carry_on(add_system_files());
+        carry_on(add_accounts().context("cannot add the accounts"));
+        carry_on(Defaults::read().make_directory());
+        let describe = |path: PathBuf| Description::of(&path).map(|it| (path, it));
+        let added = BTreeMap::from_iter(self.missing.into_iter().filter_map(describe));
+        Ok(fs::write(PREPARED, serde_json::to_vec(&added)?)?)
+    }
+}
+
+/// The paths that only Roost has put in this root filesystem, and that nobody has changed since. Its
+/// directories may have others' files in them.
+pub fn untouched_additions() -> Vec<PathBuf> {
+    let json = fs::read(PREPARED).unwrap_or_default();
+    let added: BTreeMap<PathBuf, Description> = serde_json::from_slice(&json).unwrap_or_default();
+    let untouched =
+        added.into_iter().filter(|(path, was)| Description::of(path).as_ref() == Some(was));
+    untouched.map(|(path, _)| path).chain(ALWAYS_ADDED.map(Into::into)).collect()
 }
 
 fn add_directories() -> anyhow::Result<()> {

@@ -1,4 +1,4 @@
-//! The kernel's modules, which every image has in [`HOME`]. None is loaded until it is used.
+//! The kernel's modules, which are in [`HOME`]. None is loaded until it is used.
 
 use std::fs::{self, Permissions};
 use std::io;
@@ -13,11 +13,20 @@ use crate::HOME;
 /// udev opens these to every account, and keeps the other devices for root.
 const OPEN_DEVICES: [&str; 2] = ["fuse", "net/tun"];
 
-/// Has the modules appear where any `modprobe` looks for them. This is done once for an image.
+/// Where any `modprobe` looks for them.
+pub fn usual_place() -> PathBuf {
+    Path::new("/lib/modules").join(&*rustix::system::uname().release().to_string_lossy())
+}
+
+/// The kernel of an image from before format 6 has none.
+fn exist() -> bool {
+    Path::new(HOME).join("modules/modules.devname").exists()
+}
+
+/// Has the modules appear in their usual place.
 pub fn link() -> anyhow::Result<()> {
-    let system = rustix::system::uname();
-    let place = Path::new("/lib/modules").join(&*system.release().to_string_lossy());
-    if place.exists() {
+    let place = usual_place();
+    if place.exists() || !exist() {
         return Ok(());
     }
     fs::create_dir_all("/lib/modules")
@@ -27,11 +36,13 @@ pub fn link() -> anyhow::Result<()> {
 
 /// Has the kernel load a module when a program asks for its filesystem, protocol or device.
 pub fn load_on_demand() -> anyhow::Result<()> {
+    if !exist() {
+        return Ok(());
+    }
     fs::write("/proc/sys/kernel/modprobe", format!("{HOME}/bin/modprobe"))?;
     // A module makes its device's file only once it is loaded, and opening that file is what loads it.
-    let devices = fs::read_to_string(format!("{HOME}/modules/modules.devname"));
-    for (name, kind, number) in devices.context("there are no modules")?.lines().filter_map(device)
-    {
+    let devices = fs::read_to_string(format!("{HOME}/modules/modules.devname"))?;
+    for (name, kind, number) in devices.lines().filter_map(device) {
         make_device(name, kind, number).with_context(|| format!("cannot make /dev/{name}"))?;
     }
     Ok(())

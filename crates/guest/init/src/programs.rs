@@ -1,12 +1,22 @@
-//! The programs that every image has in [`HOME`].
+//! The programs that every guest has in [`HOME`].
 
 use std::borrow::Cow;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::symlink;
 use std::path::Path;
+
+use anyhow::Context;
+use rustix::mount::{MountFlags, mount_bind, mount_remount};
 
 use crate::HOME;
 
 /// The one file that holds Roost's code. The programs below are links to it.
 pub const FILE: &str = "roost";
+/// The name of that file in the initial RAM disk, where the kernel starts it.
+pub const IN_RAM_DISK: &str = "init";
+/// The program that is running, wherever that came from.
+pub(crate) const RUNNING: &str = "/proc/self/exe";
 /// The first process.
 pub const INIT: &str = "guest-init";
 /// What runs commands and moves files.
@@ -34,4 +44,24 @@ pub fn or_own_shell(program: &str) -> Cow<'_, str> {
         true => format!("{HOME}{program}").into(),
         false => program.into(),
     }
+}
+
+/// Mounts the running program over the image's own, and gives it all its links.
+pub(crate) fn install() -> anyhow::Result<()> {
+    let (home, file) = (Path::new(HOME), Path::new(HOME).join(FILE));
+    let mount = || {
+        if !file.exists() {
+            fs::create_dir_all(home).and_then(|()| File::create(&file))?;
+        }
+        mount_bind(RUNNING, &file)?;
+        io::Result::Ok(mount_remount(&file, MountFlags::BIND | MountFlags::RDONLY, c"")?)
+    };
+    mount().with_context(|| format!("cannot mount {}", file.display()))?;
+    for link in LINKS.map(|name| home.join(name)) {
+        if !fs::read_link(&link).is_ok_and(|target| target == Path::new(FILE)) {
+            let _ = fs::remove_file(&link);
+            symlink(FILE, &link).with_context(|| format!("cannot make {}", link.display()))?;
+        }
+    }
+    Ok(())
 }

@@ -22,17 +22,84 @@ pub const BOOTED: u32 = 0;
 /// The number of the reply that init sends unasked before that. It then runs no program until it has
 /// had a [`Call::Refresh`].
 pub const LISTENING: u32 = u32::MAX;
-/// What the initial RAM disk prints before the kernel has seen a disk. It then waits for a line.
+/// What init prints before the kernel has seen a disk. It then waits for a line, which may be an
+/// [`Offer`].
 pub const KERNEL_STARTED: &str = "roost: the kernel has started";
-/// The level from which init knows [`Call::Park`]. An image keeps the init that it was made with.
+/// The files of the initial RAM disk that the kernel needs for its devices, in the order that they are
+/// loaded. Only the last, which finds the disks, comes after that line.
+pub const MODULES: [&str; 8] = [
+    "virtio_ring",
+    "virtio",
+    "virtio_mmio",
+    "failover",
+    "net_failover",
+    "virtio_net",
+    "virtio_balloon",
+    "virtio_blk",
+];
+/// The TCP port at which init listens before its first refresh, if it takes an [`Offer`] up.
+pub const SUPPLIES_PORT: u16 = 1021;
+/// The level from which init knows [`Call::Park`]. A resumed guest has the init that it booted with.
 pub const PARKS: u64 = 2;
 /// The value with which an init that knows [`Call::Freeze`] answers a [`Call::Sync`].
 pub const FREEZES: u64 = 2;
 /// While a guest boots with a volume that is blank, its host shows it this at the start of
 /// [`BLANK_MARK_PAGE`]. Init formats no other volume.
 pub const BLANK_MARK: &[u8] = b"roost: this volume is blank";
-/// It is not the first page, since the init of an older image formats a volume only if that is zeros.
+/// The first page stays zeros, as mke2fs expects.
 pub const BLANK_MARK_PAGE: u64 = 1;
+
+/// The modules and tools of a kernel that is not the image's own, as a tar file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Offer {
+    /// Tells that kernel from others.
+    pub kernel: u64,
+    /// The file's size.
+    pub bytes: u64,
+}
+
+impl Offer {
+    /// What the host types on the console.
+    pub fn to_line(self) -> String {
+        format!("{} {}", self.kernel, self.bytes)
+    }
+
+    pub(crate) fn from_line(line: &str) -> Option<Self> {
+        let (kernel, bytes) = line.trim().split_once(' ')?;
+        Some(Self { kernel: kernel.parse().ok()?, bytes: bytes.parse().ok()? })
+    }
+}
+
+/// What a guest is run for, if it is no machine's.
+///
+/// Its name tells, because every host that resumes an image's snapshot sends a name. These names read as
+/// the addresses of ports, so no machine can have one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    /// It runs a build's steps, or waits in a host's warm pool.
+    Helper,
+    /// It is about to be saved as an image.
+    Image,
+}
+
+impl Role {
+    fn word(self) -> &'static str {
+        match self {
+            Self::Helper => "build",
+            Self::Image => "image",
+        }
+    }
+
+    /// The name of such a guest after so many wakes.
+    pub fn name(self, wakes: u8) -> Name {
+        format!("{}-{}", 1 + u16::from(wakes), self.word()).parse().expect("it is a DNS label")
+    }
+
+    pub(crate) fn of(name: &Name) -> Option<Self> {
+        let (_, word) = name.split_port()?;
+        [Self::Helper, Self::Image].into_iter().find(|role| role.word() == word.as_str())
+    }
+}
 
 /// A datagram from the host.
 #[derive(Debug, Serialize, Deserialize)]
@@ -124,6 +191,18 @@ impl Format for Reply {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_machine_can_be_taken_for_a_builds_guest() {
+        for role in [Role::Helper, Role::Image] {
+            assert_eq!(Role::of(&role.name(2)), Some(role));
+            assert!(role.name(0).validate_for_machine().is_err());
+        }
+        for name in ["build", "build-0", "image", "0-build", "70000-image"] {
+            let name: Name = name.parse().unwrap();
+            assert!(Role::of(&name).is_none() || name.validate_for_machine().is_err());
+        }
+    }
 
     #[test]
     fn fixtures() {

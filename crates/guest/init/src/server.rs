@@ -14,6 +14,7 @@ use crate::cgroups::MAX_PROCESS_ID;
 use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh, Reply, Request};
 use crate::service::Supervisor;
 use crate::setup::{AGENT_AWAKE_LOCK, AWAKE_LOCK};
+use crate::start_script::StartScript;
 use crate::syncing::Syncer;
 use crate::tuning::MAX_CALL_BYTES;
 use crate::{hosts, parking, sys};
@@ -46,7 +47,12 @@ fn receive(socket: &UdpSocket) -> Option<Request> {
 }
 
 /// Starts to answer, and tells the host that the guest has booted.
-pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -> io::Result<()> {
+pub fn serve(
+    socket: UdpSocket,
+    mut refresher: Refresher,
+    mut script: StartScript,
+    service: Supervisor,
+) -> io::Result<()> {
     let awake = [File::open(AWAKE_LOCK)?, File::open(AGENT_AWAKE_LOCK)?];
 
     let replies = socket.try_clone()?;
@@ -84,6 +90,9 @@ pub fn serve(socket: UdpSocket, mut refresher: Refresher, service: Supervisor) -
                     parking::close();
                 }
             }
+            if script.take_if_due(refresher.name()) {
+                service.run_start_script();
+            }
         }
     })?;
     Ok(())
@@ -95,6 +104,11 @@ pub struct Refresher {
 }
 
 impl Refresher {
+    /// The name that the host last gave the guest.
+    pub fn name(&self) -> Option<&Name> {
+        self.known_name.as_ref()
+    }
+
     /// The seed comes first: the rest may block, and so let others run.
     fn apply(
         &mut self,

@@ -25,6 +25,7 @@ pub struct Supervisor {
 
 enum Event {
     Declared(Option<String>),
+    StartScriptIsDue,
     Ended(WaitStatus, Pid),
 }
 
@@ -40,6 +41,11 @@ impl Supervisor {
     /// Replaces the service, unless it is this one already. This does not wait.
     pub fn declare(&self, command: Option<String>) {
         let _ = self.events.send(Event::Declared(command));
+    }
+
+    /// Starts `/etc/rc.local`, before any service that is declared later. This does not wait.
+    pub fn run_start_script(&self) {
+        let _ = self.events.send(Event::StartScriptIsDue);
     }
 
     /// Waits until any child of init has ended, and reaps it.
@@ -79,6 +85,11 @@ impl Supervisor {
                         (Some(code), _) => format!("exited with {code}"),
                         (None, signal) => format!("got signal {}", signal.unwrap_or_default()),
                     }
+                }
+                (Ok(Event::StartScriptIsDue), _) => {
+                    let _no_reaping = self.leader.lock();
+                    crate::start_script::run();
+                    continue;
                 }
                 (Ok(_), _) => continue,
                 (Err(RecvTimeoutError::Timeout), _) => {

@@ -9,16 +9,18 @@ use anyhow::Context;
 use roost_types::PAGE_BYTES;
 use rustix::mount::{MountFlags, MountPropagationFlags};
 
-use crate::first_boot::prepare_image;
+use crate::defaults::Defaults;
+use crate::first_boot::Unprepared;
 use crate::protocol::{GUEST, HOST};
-use crate::{hosts, modules, report, run_directory, sys, volume};
+use crate::supplies::Supplies;
+use crate::{hosts, modules, programs, report, run_directory, sys, volume};
 
 /// While any process holds a `flock` on this, the machine does not count as idle.
 pub const AWAKE_LOCK: &str = "/run/roost/awake";
 /// The same, for the agent alone. It would have to wait for [`AWAKE_LOCK`] while a program held
 /// that exclusively, and the machine could fall asleep as the lock changed hands.
 pub const AGENT_AWAKE_LOCK: &str = "/run/roost/agent-awake";
-const ROOT_DEVICE: &str = "/dev/vda";
+pub(crate) const ROOT_DEVICE: &str = "/dev/vda";
 /// Where ext4's superblock has its count of blocks. The largest disk needs only these 32 bits.
 const BLOCK_COUNT_AT: u64 = 0x404;
 /// The account that commands run as, unless they ask for another.
@@ -95,11 +97,20 @@ pub fn system() -> anyhow::Result<()> {
 }
 
 /// Makes the root filesystem and the volume ready.
-pub fn disks() {
-    // A machine whose disk is full or damaged must still boot, so that it can be put right.
-    for step in [grow_root, prepare_image, modules::load_on_demand, volume::format_and_mount] {
-        step().unwrap_or_else(|error| report(format_args!("roost-init: {error:#}")));
-    }
+pub fn disks(supplies: Option<Supplies>, unprepared: Option<Unprepared>) {
+    carry_on(grow_root());
+    carry_on(programs::install());
+    carry_on(supplies.map_or(Ok(()), Supplies::install));
+    carry_on(modules::link());
+    carry_on(Defaults::read().keep_path());
+    carry_on(unprepared.map_or(Ok(()), Unprepared::prepare));
+    carry_on(modules::load_on_demand());
+    carry_on(volume::format_and_mount());
+}
+
+/// A machine whose disk is full, damaged or odd must still boot, so that it can be put right.
+pub(crate) fn carry_on(step: anyhow::Result<()>) {
+    step.unwrap_or_else(|error| report(format_args!("roost-init: {error:#}")));
 }
 
 pub(crate) fn mount(

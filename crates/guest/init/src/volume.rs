@@ -75,7 +75,11 @@ pub fn format_and_mount() -> anyhow::Result<()> {
 fn format() -> anyhow::Result<()> {
     let lazily = "nodiscard,lazy_itable_init=1,lazy_journal_init=1";
     // Debian has no static build of it, so it comes with its own libraries.
-    let tools = format!("{}/e2fsprogs", crate::HOME);
+    let mut tools = format!("{}/e2fsprogs", crate::HOME);
+    if fs::metadata(format!("{tools}/mke2fs")).is_err() {
+        // An image from before format 6 has them here.
+        tools = crate::HOME.into();
+    }
     let mut format = crate::command(&format!("{tools}/ld.so"));
     format.args(["--library-path", &tools, &format!("{tools}/mke2fs")]);
     format.args(["-q", "-t", "ext4", "-b", "4096", "-m", "0", "-O", FEATURES, "-E", lazily]);

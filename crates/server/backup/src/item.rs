@@ -118,8 +118,16 @@ impl Item {
 fn manifests_mut(state: &mut State) -> Vec<&mut Manifest> {
     // Every field is named, so that a new manifest cannot be overlooked.
     fn of(snapshot: &mut Snapshot) -> Vec<&mut Manifest> {
-        let Snapshot { memory, devices, disk, staged, resume: _, platform: _, unknown: _ } =
-            snapshot;
+        let Snapshot {
+            memory,
+            devices,
+            disk,
+            staged,
+            resume: _,
+            platform: _,
+            software: _,
+            unknown: _,
+        } = snapshot;
         vec![memory, devices, disk, staged]
     }
     match state {

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use roost_chunks::{PageRun, ReadError, Space};
 use roost_types::egress::Egress;
-use roost_types::{Drivers, Name, Platform, ServiceCounts, Settings};
+use roost_types::{Drivers, Name, Platform, ServiceCounts, Settings, Software};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::Console;
@@ -228,6 +228,11 @@ pub trait Guest: Any + Send + Sync {
 
     /// What it booted on, unless its memory can be resumed anywhere.
     fn platform(&self) -> Option<Platform> {
+        None
+    }
+
+    /// What its host supplied at its boot, unless it is a probe or a host of format 6 booted it.
+    fn software(&self) -> Option<Software> {
         None
     }
 

@@ -14,6 +14,7 @@ use roost_chunks::{Draft, Manifest, PageRun, PageSet, Space};
 use roost_driver::{Disk, DiskError, Gate, Guest, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::{DeviceState, Image, Resume, Snapshot, State};
+use roost_init::protocol::Role;
 use roost_qemu::{BOOT_AREA_MIB, Boot, as_image, run_a_command};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
@@ -57,7 +58,8 @@ impl Workshop {
 
     /// The kernel of an image, and what goes with that.
     pub(crate) async fn boot_of(&self, image: &Image) -> Result<Boot, GuestError> {
-        Boot::read_with_supplies(&RootDisk::of(self, image)).await
+        let boot = Boot::read_with_supplies(&RootDisk::of(self, image)).await?;
+        Ok(Boot { is_images_own: false, ..boot })
     }
 }
 
@@ -107,17 +109,18 @@ impl Builder {
     /// Boots the disk. The guest's memory becomes the image's.
     pub async fn boot(&mut self, network: Network) -> anyhow::Result<Arc<dyn Guest>> {
         self.memory = self.shop.open(&Manifest::default(), self.image.shape.memory_mib);
-        self.start(0, self.memory.clone(), None, network).await
+        self.start(Role::Image.name(0), self.memory.clone(), None, network).await
     }
 
     /// The same, for a guest of this much memory, which will not be saved.
     pub async fn boot_aside(
-        &self,
+        &mut self,
         least_memory_mib: u32,
         network: Network,
     ) -> anyhow::Result<Arc<dyn Guest>> {
         let memory_mib = self.image.shape.memory_mib.max(least_memory_mib);
-        self.start(0, self.shop.open(&Manifest::default(), memory_mib), None, network).await
+        let memory = self.shop.open(&Manifest::default(), memory_mib);
+        self.start(Role::Helper.name(0), memory, None, network).await
     }
 
     /// Resumes the guest that it began with, without outbound network, or else boots with `network`.
@@ -125,7 +128,7 @@ impl Builder {
         &mut self,
         network: Network,
     ) -> anyhow::Result<(Arc<dyn Guest>, bool)> {
-        match self.resume().await? {
+        match self.resume(Role::Image).await? {
             Some(guest) => Ok((guest, true)),
             None => Ok((self.boot(network).await?, false)),
         }
@@ -134,7 +137,7 @@ impl Builder {
     /// Has the guest that it began with write its cache to the disk, and keeps that disk alone. Commands
     /// that were under way are first given a moment to finish, as they would in any copy of that guest.
     pub async fn sync_saved_memory(&mut self) -> anyhow::Result<()> {
-        if let Some(guest) = self.resume().await? {
+        if let Some(guest) = self.resume(Role::Helper).await? {
             self.await_agent(&*guest).await?;
             self.during(timeout(MAX_WAIT_FOR_QUIET, until_quiet(&*guest)).map(|_| Ok(()))).await?;
             self.save_disk(&*guest).await?;
@@ -145,12 +148,12 @@ impl Builder {
     }
 
     /// Runs a command in `guest`, which waits for its `/etc/rc.ready`.
-    pub async fn await_agent(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
+    async fn await_agent(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
         let ran = timeout(COMMAND_TIMEOUT, run_a_command(guest));
         self.during(async { ran.await.context("its agent does not answer")? }).await
     }
 
-    async fn resume(&mut self) -> anyhow::Result<Option<Arc<dyn Guest>>> {
+    async fn resume(&mut self, role: Role) -> anyhow::Result<Option<Arc<dyn Guest>>> {
         if let Some(Resume { devices: DeviceState::Inline(devices), is_unsynced, .. }) =
             self.image.snapshot.resume.take()
         {
@@ -160,7 +163,10 @@ impl Builder {
                     Some(GuestError::CannotResume(_) | GuestError::StaleImage(_))
                 )
             };
-            match self.start(0, self.memory.clone(), Some(devices), Network::Closed).await {
+            match self
+                .start(role.name(0), self.memory.clone(), Some(devices), Network::Closed)
+                .await
+            {
                 Err(error) if is_final(&error) && !is_unsynced => {}
                 resumed => return resumed.map(Some),
             }
@@ -169,8 +175,8 @@ impl Builder {
     }
 
     async fn start(
-        &self,
-        wake: usize,
+        &mut self,
+        name: Name,
         memory: Space,
         resume: Option<Bytes>,
         network: Network,
@@ -182,8 +188,7 @@ impl Builder {
         ensure!(free_mib >= u64::from(shape.memory_mib / 2), "the host is short of memory");
         let outbound = network == Network::Open;
         let launch = Launch {
-            // Each wake has a new name, as a machine that starts from the image will.
-            name: format!("build-{wake}").parse()?,
+            name,
             settings: Settings { outbound, ..linux_settings(shape) },
             cpu: Default::default(),
             memory,
@@ -194,7 +199,9 @@ impl Builder {
             clock: None,
             console: Default::default(),
         };
-        Ok(self.shop.driver.start(launch).await?)
+        // A boot that grows a large filesystem writes more than the disk holds uncommitted.
+        let driver = self.shop.driver.clone();
+        self.during(async { Ok(driver.start(launch).await?) }).await
     }
 
     /// Commits what a guest writes to the disk during `work`, so that memory never holds much of it.
@@ -211,7 +218,11 @@ impl Builder {
             }
             Ok(())
         };
-        Ok(tokio::try_join!(work.inspect(|_| done.cancel()), commits)?.0)
+        let work = async {
+            let _ends_commits = done.drop_guard_ref();
+            work.await
+        };
+        Ok(tokio::try_join!(work, commits)?.0)
     }
 
     async fn sync(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
@@ -225,18 +236,21 @@ impl Builder {
         self.commit(false).await
     }
 
-    /// Ends `guest`, which has frozen its root filesystem, and saves the disk with zeros in its free blocks.
+    /// Ends `guest`, which has frozen its root filesystem, and saves the disk with zeros in the blocks
+    /// that hold no data.
     pub async fn save_wiped_disk(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
         guest.kill().await;
         self.commit(false).await?;
-        let space = self.disk.space.clone();
-        let filesystem = Frozen::open(&space).await?;
+        let (disk, space) = (self.disk.clone(), self.disk.space.clone());
+        let mut filesystem = Frozen::open(&*disk).await?;
         for group in 0..filesystem.groups() {
-            for page in space.stored_among(&filesystem.free_pages(group).await?).await? {
-                space.write(page, &[0; PAGE_BYTES]);
-            }
-            if space.unsaved_pages() >= COMMIT_AT_PAGES {
-                self.commit(false).await?;
+            for pages in filesystem.unused_pages(group).await? {
+                for page in space.stored_among(&pages).await? {
+                    space.write(page, &[0; PAGE_BYTES]);
+                }
+                if space.unsaved_pages() >= COMMIT_AT_PAGES {
+                    self.commit(false).await?;
+                }
             }
             tokio::task::yield_now().await;
         }
@@ -251,8 +265,15 @@ impl Builder {
         let mut devices = Bytes::new();
         for wake in 0..=WARM_UP_WAKES {
             if wake > 0 {
-                guest =
-                    self.start(wake, self.memory.clone(), Some(devices), Network::Closed).await?;
+                // Each wake has a new name, as a machine that starts from the image will.
+                guest = self
+                    .start(
+                        Role::Image.name(wake),
+                        self.memory.clone(),
+                        Some(devices),
+                        Network::Closed,
+                    )
+                    .await?;
             }
             self.await_agent(&*guest).await?;
             guest.hang_up();
@@ -261,6 +282,8 @@ impl Builder {
             devices =
                 self.during(async { Ok(captured.await.context("it does not stop")??) }).await?;
             self.image.snapshot.platform = guest.platform();
+            self.image.snapshot.software =
+                guest.software().filter(|_| self.shop.env.formats().has_v7()).map(Box::new);
             guest.kill().await;
         }
         let devices = DeviceState::Inline(as_image(&devices)?);
@@ -371,7 +394,7 @@ pub struct RootDisk {
 }
 
 impl RootDisk {
-    fn of(shop: &Workshop, image: &Image) -> Self {
+    pub(crate) fn of(shop: &Workshop, image: &Image) -> Self {
         Self {
             space: shop.open(&image.snapshot.disk, image.shape.disk_mib),
             reads: Mutex::default(),

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use roost_init::HOME;
 use roost_init::programs::INIT;
-use roost_init::protocol::KERNEL_STARTED;
+use roost_init::protocol::{KERNEL_STARTED, MODULES};
 use roost_qemu::Boot;
 use roost_types::Name;
 
@@ -22,18 +22,6 @@ const BOOT_PACKAGES: &str =
     "bash-static,busybox-static,e2fsprogs,kmod,linux-image-cloud-amd64,xz-utils";
 /// What `supplies.sh` leaves among those packages' files.
 const SUPPLIES: &str = "supplies.tar.gz";
-/// What the kernel needs for its devices, in the order that they are loaded. A host
-/// may take a snapshot before the last, which finds the disks.
-const MODULES: [&str; 8] = [
-    "virtio_ring",
-    "virtio",
-    "virtio_mmio",
-    "failover",
-    "net_failover",
-    "virtio_net",
-    "virtio_balloon",
-    "virtio_blk",
-];
 const WITHOUT_ROOT: &str =
     "without root, this needs the package uidmap and a range in /etc/subuid and /etc/subgid";
 const UNWANTED: [&str; 3] = ["doc", "locale", "man"];
@@ -91,7 +79,7 @@ impl Debian<'_> {
             kernel: take("vmlinuz")?.into(),
             initrd: cpio::write_cpio(contents, Vec::new())?.into(),
             supplies: take(SUPPLIES)?.into(),
-            reads: Vec::new(),
+            ..Boot::default()
         })
     }
 
@@ -129,6 +117,7 @@ fn begins_with(archive: &Path, path: &str) -> bool {
     first.any(|member| member.path().is_ok_and(|it| it == Path::new(path)))
 }
 
+/// Only a host of format 6 runs this. Any later one puts its own init in its place.
 fn first_script() -> String {
     let [early @ .., disks] = MODULES;
     let modules = early.join(" ");

@@ -11,7 +11,7 @@ use roost_chunks::{Cache, Chunks};
 use roost_fence::Fence;
 use roost_fence::record::Image;
 use roost_init::defaults::Defaults;
-use roost_qemu::{Accel, BOOT_AREA_MIB, QemuDriver};
+use roost_qemu::{Accel, BOOT_AREA_MIB, Boot, QemuDriver};
 use roost_store::{Backend, Bucket, Class, S3Backend};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Env, FleetFormat, Name, SystemRuntime};
@@ -45,6 +45,10 @@ pub struct DirectFlags {
     /// Its processor under KVM, if the hosts are given another than the fleet's
     #[arg(long, env = "ROOST_CPU_MODEL", value_name = "MODEL")]
     cpu_model: Option<roost_qemu::CpuChoice>,
+    /// A kernel from `roost image kernel`, which the image's machines keep whichever the fleet has. That
+    /// of `base` is the fleet's
+    #[arg(long, value_name = "DIR")]
+    kernel: Option<PathBuf>,
     /// The Debian mirror
     #[arg(long, env = "ROOST_MIRROR", value_name = "URL")]
     mirror: Option<String>,
@@ -141,6 +145,7 @@ impl Direct {
             Default::default(),
         )
         .context("an image is booted as it is made, which cannot be done here")?;
+        driver.boot_with(Arc::new(crate::Supplies::default()));
         // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
         let fleet = fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
         driver.take_processor_from(&fleet).await.context("cannot use the bucket")?;
@@ -247,6 +252,11 @@ impl Direct {
             }
         };
         let boot = async {
+            if let Some(folder) = &self.flags.kernel {
+                let boot = crate::packaged_kernel::read(folder)?;
+                let boot = boot.with_context(|| format!("there is no {}", folder.display()))?;
+                return Ok(Boot { is_images_own: self.name != crate::recipe::base(), ..boot });
+            }
             match crate::packaged_kernel::installed()? {
                 Some(boot) => Ok(boot),
                 None => debian.boot().await,

@@ -41,8 +41,9 @@ LD_PRELOAD= find /root -type f ! -perm -u=r -print0 | xargs -0 -r chmod u-r
 env -0 && printf '\0' && exec cat
 "#;
 
+/// Without `ea_inode`, all of a file's extended attributes must fit in one block.
 const FORMAT: &str =
-    "-q -t ext4 -b 4096 -m 1 -E lazy_itable_init=1,lazy_journal_init=1 -d /root /disk";
+    "-q -t ext4 -b 4096 -m 1 -O ea_inode -E lazy_itable_init=1,lazy_journal_init=1 -d /root /disk";
 
 pub struct Made {
     /// The filesystem, in a sparse file.

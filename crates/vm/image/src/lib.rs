@@ -8,6 +8,7 @@
 //! | [`recipe`], [`dockerfile`], `names` | say what a build is to do, and what its image is called |
 //! | `build` | carries a recipe out, with a cache of its steps |
 //! | `direct` | makes an image in a command that has the bucket's keys, with a kernel from `packaged_kernel` or `debian` |
+//! | `supplier` | gives every boot this build's init and agent, and the fleet's kernel |
 //! | `registry` | downloads a container image |
 //! | `filesystem`, with `oci` and `attributes` | makes a root disk, in a jail |
 //! | `builder`, `workshop` | put a disk in the bucket, run a guest on it, and save that |
@@ -28,6 +29,7 @@ pub mod recipe;
 mod records;
 mod registry;
 mod service;
+mod supplier;
 mod tools;
 mod tuning;
 mod workshop;
@@ -43,5 +45,6 @@ pub use self::records::log::Line;
 pub use self::records::{BuildRecord, Failure, Order, Phase, date_of};
 pub use self::registry::{Login, Rules, allowed_registry};
 pub use self::service::{Builds, Listed, Tagging};
+pub use self::supplier::Supplies;
 pub use self::tuning::{KEEP_RECORDS_FOR, MAX_RECIPE_BYTES};
 pub use self::workshop::Workshop;

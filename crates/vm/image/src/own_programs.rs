@@ -1,9 +1,10 @@
-//! What goes into `/.roost` in every image: init and the agent, and the [supplies](Boot::supplies).
+//! This build's init and agent, and what goes into `/.roost` in a new image.
 
 use std::fs::{self, Permissions};
 use std::io::Read;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::Context;
 use flate2::bufread::GzDecoder;
@@ -23,9 +24,8 @@ pub fn program() -> Vec<u8> {
 pub(crate) fn add_own_programs(home: &Path, boot: &Boot) -> anyhow::Result<()> {
     let mut supplies = tar::Archive::new(GzDecoder::new(&boot.supplies[..]));
     supplies.unpack(home).context("cannot unpack the kernel's modules")?;
+    // Only a host of format 6 runs this copy. Any later one supplies its own.
     fs::write(home.join(FILE), program())?;
-    // `steps.sh` tells this init from an earlier release's by this mark.
-    fs::write(home.join("heeds-stop-signal"), "")?;
     for link in LINKS {
         symlink(FILE, home.join(link))?;
     }
@@ -37,5 +37,6 @@ pub(crate) fn add_own_programs(home: &Path, boot: &Boot) -> anyhow::Result<()> {
 
 /// Tells this build's init and agent from any other's.
 pub fn version() -> [u8; 32] {
-    blake3::hash(PACKED).into()
+    static VERSION: LazyLock<[u8; 32]> = LazyLock::new(|| blake3::hash(PACKED).into());
+    *VERSION
 }

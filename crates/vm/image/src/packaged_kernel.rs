@@ -38,16 +38,17 @@ fn write(folder: &Path, boot: &Boot) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read(folder: &Path) -> anyhow::Result<Option<Boot>> {
+/// The kernel in `folder`, unless there is no such folder.
+pub(crate) fn read(folder: &Path) -> anyhow::Result<Option<Boot>> {
     if !folder.exists() {
         return Ok(None);
     }
     let [kernel, initrd, supplies] = FILES.map(|name| {
         let file = folder.join(name);
-        let why = || format!("cannot read {}; install Roost's package again", file.display());
+        let why = || format!("cannot read {}, which is part of the guests' kernel", file.display());
         fs::read(&file).map(Into::into).with_context(why)
     });
-    Ok(Some(Boot { kernel: kernel?, initrd: initrd?, supplies: supplies?, reads: Vec::new() }))
+    Ok(Some(Boot { kernel: kernel?, initrd: initrd?, supplies: supplies?, ..Boot::default() }))
 }
 
 #[cfg(test)]
@@ -60,8 +61,12 @@ mod tests {
         let folder = folder.path();
         assert!(read(&folder.join("absent")).unwrap().is_none());
 
-        let boot =
-            Boot { kernel: "k".into(), initrd: "i".into(), supplies: "s".into(), reads: vec![] };
+        let boot = Boot {
+            kernel: "k".into(),
+            initrd: "i".into(),
+            supplies: "s".into(),
+            ..Boot::default()
+        };
         write(folder, &boot).unwrap();
         assert_eq!(read(folder).unwrap().unwrap().to_pages(), boot.to_pages());
 

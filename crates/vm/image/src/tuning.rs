@@ -14,7 +14,7 @@ pub const COMMIT_AT_PAGES: usize = 64 * PAGES_PER_MIB as usize;
 pub const READ_BYTES: u64 = 1 << 20;
 /// How often the image is woken before it is saved. A page that two wakes use joins the working
 /// set.
-pub const WARM_UP_WAKES: usize = 2;
+pub const WARM_UP_WAKES: u8 = 2;
 /// How long the new image's agent is given to run a command, which waits for its `/etc/rc.ready`.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a saved guest that is to be built on may go on with what it was doing.

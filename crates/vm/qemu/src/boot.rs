@@ -1,7 +1,7 @@
-//! The boot area: the start of a root disk, hidden from the guest, which holds its kernel.
+//! The boot area: the start of a root disk, hidden from the guest, which holds its image's kernel.
 //!
-//! So a machine needs nothing but its own chunks to boot, on any host, even once its image is gone.
-//! And a host needs nothing but one image to make another.
+//! The kernel in the area of the image `base` is the fleet's, which hosts [supply](crate::supply) to
+//! every boot. A machine's own is for a fleet that has none, so it needs nothing but its chunks to boot.
 
 use std::sync::Arc;
 
@@ -19,12 +19,17 @@ pub(crate) const AREA_PAGES: u64 = BOOT_AREA_MIB as u64 * PAGES_PER_MIB;
 /// The first page holds this, which ends in a version; the two lengths; and a first page and a
 /// count for each of the boot's reads. All are 32 bits, little-endian.
 const MAGIC: &[u8; 8] = b"roostbt\x02";
-/// The page after the RAM disk begins with this, and a length of 64 bits. The supplies follow that
-/// page. An image from before format 6 has zeros there.
+/// The page after the RAM disk begins with this, a length of 64 bits, and a byte that is 1 if the kernel
+/// is the image's own. The supplies follow that page. An image from before format 6 has zeros there.
 const SUPPLIES_MAGIC: &[u8; 8] = b"roostsp\x01";
 const MAX_READS: usize = PAGE_BYTES / 8 - 2;
 /// The longest of those reads (1 MiB).
 const READ_PAGES: u32 = 256;
+/// A bzImage begins with at most this much code for its setup, which has its version and its date.
+const SETUP_BYTES: usize = 32 << 10;
+/// Where that has the place of the version's text, which it counts from `TEXT_BASE`.
+const VERSION_AT: usize = 0x20e;
+const TEXT_BASE: usize = 0x200;
 
 /// What QEMU boots.
 #[derive(Clone, Default)]
@@ -34,8 +39,10 @@ pub struct Boot {
     /// Its initial RAM disk.
     pub initrd: Bytes,
     /// A gzipped tar file of what an image with this kernel gets in `/.roost`: its modules, two shells
-    /// and `mke2fs`. A boot does not read it.
+    /// and `mke2fs`.
     pub supplies: Bytes,
+    /// Whether the image's machines keep this kernel, whichever the fleet has.
+    pub is_images_own: bool,
     /// What the guest is likely to read from its disk as it boots.
     pub reads: Vec<PageRun>,
 }
@@ -57,7 +64,7 @@ impl Boot {
         let parts: [&[&[u8]]; 4] = [
             &[],
             &[&self.kernel, &self.initrd],
-            &[supplies_head.as_flattened()],
+            &[supplies_head.as_flattened(), &[self.is_images_own.into()]],
             &[&self.supplies],
         ];
         for part in parts {
@@ -67,28 +74,75 @@ impl Boot {
         ((pages.len() / PAGE_BYTES) as u64 <= AREA_PAGES).then_some(pages)
     }
 
-    /// Reads what a boot needs.
+    /// Reads the kernel and its RAM disk.
     pub(crate) async fn read(disk: &dyn Disk) -> Result<Self, GuestError> {
-        let (kernel, initrd, reads) = parse(&read_bytes(disk, 0, PAGE_BYTES).await?, disk.pages())
-            .ok_or_else(|| GuestError::Unsupported("its root disk holds no kernel".into()))?;
-        let both = read_bytes(disk, 1, kernel + initrd).await?;
-        let (kernel, initrd) = (both.slice(..kernel), both.slice(kernel..));
-        Ok(Self { kernel, initrd, supplies: Bytes::new(), reads })
+        Header::read(disk).await?.read_kernel(disk).await
     }
 
     /// Reads what a new image needs from the root disk of another.
     pub async fn read_with_supplies(disk: &dyn Disk) -> Result<Self, GuestError> {
-        let boot = Self::read(disk).await?;
-        let head = 1 + (boot.kernel.len() + boot.initrd.len()).div_ceil(PAGE_BYTES) as u64;
-        let page = read_bytes(disk, head, PAGE_BYTES).await?;
-        let room = AREA_PAGES.saturating_sub(head + 1) * PAGE_BYTES as u64;
-        let length = page.strip_prefix(SUPPLIES_MAGIC).and_then(|rest| rest.first_chunk());
-        let length = length.map(|it| u64::from_le_bytes(*it)).filter(|it| (1..=room).contains(it));
+        let header = Header::read(disk).await?;
         let why = "it was made by an earlier Roost, and lacks the kernel's modules; make it again";
-        let length = length.ok_or_else(|| GuestError::Unsupported(why.into()))?;
-        let supplies = read_bytes(disk, head + 1, length as usize).await?;
-        Ok(Self { supplies, reads: Vec::new(), ..boot })
+        let bytes = header.supplies_bytes.ok_or_else(|| GuestError::Unsupported(why.into()))?;
+        let supplies = read_bytes(disk, supplies_page(header.lengths) + 1, bytes).await?;
+        Ok(Self { supplies, ..header.read_kernel(disk).await? })
     }
+}
+
+/// What a boot area holds. This takes a few pages to find out.
+pub(crate) struct Header {
+    /// Tells the kernel from others. It covers the kernel's version, its date and its size.
+    pub kernel: blake3::Hash,
+    /// What `uname -r` prints.
+    pub release: String,
+    pub is_images_own: bool,
+    /// An image from before format 6 has no supplies.
+    pub supplies_bytes: Option<usize>,
+    pub reads: Vec<PageRun>,
+    /// Those of the kernel and of its RAM disk.
+    lengths: [usize; 2],
+}
+
+impl Header {
+    pub async fn read(disk: &dyn Disk) -> Result<Self, GuestError> {
+        let start = read_bytes(disk, 0, PAGE_BYTES + SETUP_BYTES).await?;
+        let (first_page, setup) = start.split_at(PAGE_BYTES);
+        let (kernel, initrd, reads) = parse(first_page, disk.pages())
+            .ok_or_else(|| GuestError::Unsupported("its root disk holds no kernel".into()))?;
+        let (lengths, setup) = ([kernel, initrd], &setup[..SETUP_BYTES.min(kernel)]);
+        let page = read_bytes(disk, supplies_page(lengths), PAGE_BYTES).await?;
+        let room = AREA_PAGES.saturating_sub(supplies_page(lengths) + 1) * PAGE_BYTES as u64;
+        let fields = page.strip_prefix(SUPPLIES_MAGIC).and_then(|rest| rest.split_first_chunk());
+        let bytes = fields.map(|it| u64::from_le_bytes(*it.0)).filter(|it| (1..=room).contains(it));
+        Ok(Self {
+            kernel: blake3::hash(&[&first_page[..MAGIC.len() + 8], setup].concat()),
+            release: release_in(setup).unwrap_or("unknown").into(),
+            is_images_own: fields.is_some_and(|(_, rest)| rest[0] == 1),
+            supplies_bytes: bytes.map(|it| it as usize),
+            reads,
+            lengths,
+        })
+    }
+
+    /// Reads the kernel and its RAM disk, from the disk that this is of.
+    pub async fn read_kernel(&self, disk: &dyn Disk) -> Result<Boot, GuestError> {
+        let [kernel, initrd] = self.lengths;
+        let both = read_bytes(disk, 1, kernel + initrd).await?;
+        let (kernel, initrd) = (both.slice(..kernel), both.slice(kernel..));
+        Ok(Boot { kernel, initrd, is_images_own: self.is_images_own, ..Boot::default() })
+    }
+}
+
+fn supplies_page([kernel, initrd]: [usize; 2]) -> u64 {
+    1 + (kernel + initrd).div_ceil(PAGE_BYTES) as u64
+}
+
+/// Linux's `Documentation/x86/boot.rst` gives the place. A release has at most 64 characters.
+fn release_in(setup: &[u8]) -> Option<&str> {
+    let place = u16::from_le_bytes(*setup.get(VERSION_AT..)?.first_chunk()?);
+    let text = setup.get(TEXT_BASE + usize::from(place)..)?;
+    let word = text.split(|byte| !byte.is_ascii_graphic()).next();
+    str::from_utf8(word.filter(|word| (1..=64).contains(&word.len()))?).ok()
 }
 
 async fn read_bytes(disk: &dyn Disk, first: u64, length: usize) -> Result<Bytes, GuestError> {
@@ -122,13 +176,13 @@ fn parse(first_page: &[u8], disk_pages: u64) -> Option<(usize, usize, Vec<PageRu
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use proptest::prelude::*;
     use roost_driver::DiskError;
 
     use super::*;
 
-    struct Area(Vec<u8>);
+    pub struct Area(pub Vec<u8>);
 
     #[async_trait::async_trait]
     impl Disk for Area {
@@ -154,7 +208,7 @@ mod tests {
     #[tokio::test]
     async fn supplies_are_read_back_and_an_older_area_is_said_to_lack_them() {
         let [kernel, initrd, supplies] = [1, 2, 3].map(|it| Bytes::from(vec![it; 5000]));
-        let boot = Boot { kernel, initrd, supplies, reads: Vec::new() };
+        let boot = Boot { kernel, initrd, supplies, is_images_own: true, reads: Vec::new() };
         let mut area = Area(boot.to_pages().unwrap());
         assert_eq!(Boot::read_with_supplies(&area).await.unwrap().to_pages().unwrap(), area.0);
         area.0.truncate(4 * PAGE_BYTES);

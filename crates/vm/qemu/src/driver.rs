@@ -17,11 +17,12 @@ use roost_driver::{Driver, Guest, GuestError, Haltable, KeptGuest, Launch};
 use roost_fence::fleet::{FleetError, FleetMember};
 use roost_types::{Drivers, Name, Platform};
 use tokio::runtime::Runtime;
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blank_volume::BlankVolume;
-use crate::boot::{self, Boot};
+use crate::boot;
 use crate::cpu_model::{CpuChoice, CpuModel};
 use crate::jail;
 use crate::kernel_snapshot::{KernelSnapshot, KernelSnapshots, start_kernel};
@@ -30,6 +31,7 @@ use crate::limits::Limits;
 use crate::net::Policy;
 use crate::platform::{Accel, Installed, cores};
 use crate::process::{Qemu, VmConfig};
+use crate::supply::{Supplier, Supply};
 use crate::tuning::{
     BOOT_TIMEOUT, CORES_PER_WARM_SPARE, KEEP_INHERITED_FOR, MAX_WARM_GUESTS, MAX_WARM_PROCESSES,
     MAX_WARM_SPARES, RESUME_TIMEOUT, UPGRADE_CHECK_INTERVAL,
@@ -69,6 +71,7 @@ struct Shared {
     warm_processes: WarmPool<VmConfig, Qemu>,
     warm_guests: WarmPool<ImageId, Vm>,
     kernel_snapshots: KernelSnapshots,
+    supplier: SetOnce<Arc<dyn Supplier>>,
     inherited: parking_lot::Mutex<BTreeMap<Name, Inherited>>,
 }
 
@@ -109,6 +112,7 @@ impl QemuDriver {
             warm_processes: WarmPool::new(MAX_WARM_PROCESSES, spares),
             warm_guests: WarmPool::new(MAX_WARM_GUESTS, spares),
             kernel_snapshots: KernelSnapshots::default(),
+            supplier: SetOnce::new(),
             inherited: Default::default(),
         });
         if let Some(model) = shared.cpu_model().filter(|_| shared.platform().has_kvm())
@@ -154,6 +158,11 @@ impl QemuDriver {
     pub fn choice_among(&self, models: &[String]) -> std::io::Result<Option<usize>> {
         let chosen = self.0.installed.first_runnable(models)?;
         Ok(chosen.and_then(|chosen| models.iter().position(|it| it == chosen.as_str())))
+    }
+
+    /// Says where its boots get init, the agent and a kernel. They wait until this has been called.
+    pub fn boot_with(&self, supplier: Arc<dyn Supplier>) {
+        assert!(self.0.supplier.set(supplier).is_ok(), "a driver has one supplier");
     }
 
     /// Serves the guests that the last binary has passed on, until their machines' owners take them.
@@ -294,13 +303,15 @@ impl Shared {
 
     async fn boot(self: &Arc<Self>, mut launch: Launch) -> Result<Vm, GuestError> {
         let under_kvm = self.boots_under_kvm(&launch).await?;
-        let boot = Boot::read(&*launch.disk).await?;
+        let supplier = self.supplier.wait().await;
+        let supply = Supply::choose(supplier, &*launch.disk, &launch.console).await?;
         let model = self.cpu_model().filter(|_| under_kvm);
         let platform = self.installed.platform(under_kvm, model);
         let mut hardware = Hardware::new(under_kvm);
         hardware.cpu_model = model.map(|it| it.as_str().into());
         hardware.has_3dnow = !under_kvm;
         hardware.has_balloon = true;
+        hardware.software = Some(supply.software());
         let saved = DeviceState::for_boot(platform, hardware);
         let config = config_of(&launch, &saved)?;
         let unchecked = match &launch.volume {
@@ -315,12 +326,11 @@ impl Shared {
         if let Some(blank) = &blank {
             launch.volume = Some(blank.clone());
         }
-        let read_ahead = boot::read_ahead(launch.disk.clone(), boot.reads.clone());
+        let read_ahead = boot::read_ahead(launch.disk.clone(), supply.own.reads.clone());
         let booted = async {
-            let deadline = Instant::now() + BOOT_TIMEOUT;
-            let qemu = self.started_kernel(boot, config, &launch.memory, deadline).await?;
+            let (qemu, deadline) = self.started_kernel(&supply, config, &launch).await?;
             let vm = Vm::new(qemu, saved, launch.memory.clone());
-            vm.assign(launch, &self.policy).boot(deadline).await
+            vm.assign(launch, &self.policy).boot(supply.offer(), deadline).await
         };
         let vm = tokio::select! {
             booted = booted => booted?,
@@ -336,32 +346,37 @@ impl Shared {
         Ok(vm)
     }
 
-    /// A QEMU whose kernel has started. That is from a snapshot, unless this is the first such boot.
+    /// A QEMU whose kernel has started, and the deadline of its boot. That is from a snapshot, unless this
+    /// is the first such boot.
     async fn started_kernel(
         &self,
-        boot: Boot,
+        supply: &Supply,
         config: VmConfig,
-        memory: &Space,
-        deadline: Instant,
-    ) -> Result<Qemu, GuestError> {
+        launch: &Launch,
+    ) -> Result<(Qemu, Instant), GuestError> {
+        // A slow bucket takes none of the boot's time.
         let start = || async {
-            let qemu = Qemu::start(&self.installed, config, Some(boot.clone())).await;
+            let boot = supply.boot(&*launch.disk).await?;
+            let deadline = Instant::now() + BOOT_TIMEOUT;
+            let qemu = Qemu::start(&self.installed, config, Some(boot)).await;
             let qemu = qemu.map_err(GuestError::unavailable)?;
-            qemu.boot_step(deadline, start_kernel(&qemu)).await.map(|()| qemu)
+            qemu.boot_step(deadline, start_kernel(&qemu)).await.map(|()| (qemu, deadline))
         };
-        let (slot, mut first) = (self.kernel_snapshots.slot(&boot, config), None);
+        let (slot, mut first) = (self.kernel_snapshots.slot(supply.kernel_id(), config), None);
         let take = async {
-            let qemu = first.insert(start().await?);
-            qemu.boot_step(deadline, KernelSnapshot::take(qemu)).await
+            let (qemu, deadline) = first.insert(start().await?);
+            qemu.boot_step(*deadline, KernelSnapshot::take(qemu)).await
         };
         let snapshot = slot.get_or_try_init(|| take).await?.clone();
         match (first, snapshot) {
-            (Some(qemu), _) => Ok(qemu),
+            (Some(started), _) => Ok(started),
             (None, None) => start().await,
             (None, Some(snapshot)) => {
                 metrics::counter!("roost_linux_snapshot_boots_total").increment(1);
+                let deadline = Instant::now() + BOOT_TIMEOUT;
                 let qemu = self.take_process(config).await.map_err(GuestError::unavailable)?;
-                qemu.boot_step(deadline, snapshot.load(&qemu, memory)).await.map(|()| qemu)
+                qemu.boot_step(deadline, snapshot.load(&qemu, &launch.memory)).await?;
+                Ok((qemu, deadline))
             }
         }
     }

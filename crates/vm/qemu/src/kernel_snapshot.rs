@@ -7,7 +7,6 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::{PageRun, Space, runs_of};
 use roost_init::protocol::KERNEL_STARTED;
@@ -15,7 +14,6 @@ use roost_types::PAGE_BYTES;
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
-use crate::boot::Boot;
 use crate::process::{Qemu, VmConfig};
 use crate::tuning::{CONSOLE_READ_INTERVAL, MAX_KERNEL_SNAPSHOT_PAGES, MAX_KERNEL_SNAPSHOTS};
 
@@ -33,16 +31,16 @@ type Slot = Arc<OnceCell<Option<Arc<KernelSnapshot>>>>;
 #[derive(Default)]
 pub struct KernelSnapshots(Mutex<Vec<(Key, Slot)>>);
 
-/// The kernel, its RAM disk, and the hardware but for the sizes of its disks.
-type Key = (Bytes, Bytes, VmConfig);
+/// The kernel, and the hardware but for the sizes of its disks.
+type Key = (blake3::Hash, VmConfig);
 
 impl KernelSnapshots {
-    pub fn slot(&self, boot: &Boot, config: VmConfig) -> Slot {
+    pub fn slot(&self, kernel: blake3::Hash, config: VmConfig) -> Slot {
         let volume_pages = config.volume_pages.map(|_| 0);
         let hardware = VmConfig { disk_pages: 0, volume_pages, ..config };
-        let key = (boot.kernel.clone(), boot.initrd.clone(), hardware);
+        let key = (kernel, hardware);
         let mut all = self.0.lock();
-        let known = all.extract_if(.., |(its, _)| its.2 == key.2 && *its == key).next();
+        let known = all.extract_if(.., |(its, _)| *its == key).next();
         let (key, slot) = known.unwrap_or((key, Slot::default()));
         if all.len() >= MAX_KERNEL_SNAPSHOTS {
             all.remove(0);

@@ -468,6 +468,8 @@ pub(super) fn first_answer(
         platform: None,
         unresumed: None,
         superseded: None,
+        software: None,
+        kernel_release: None,
         name: name.clone(),
         settings: receipt.settings.map_or(settings, |first| *first),
         project: profile.project.clone(),

@@ -125,6 +125,20 @@ impl Node {
         }
     }
 
+    /// The entry that last made or deleted an image of this name, as far as the replica knows.
+    pub fn image_stamp(&self, name: &Name) -> Option<roost_types::Position> {
+        Some(self.host.gossip.get(&LogName::image(name))?.stamp)
+    }
+
+    /// Has the replica learn from the bucket what has this name. It can be slow to hear of an image that
+    /// no host has made.
+    pub async fn hear_of_image(&self, name: &Name) -> Result<()> {
+        match self.host.replica.look_up(&LogName::image(name), self.deadline()).await {
+            Err(error) if error.code != Code::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Makes this host read `image` from the bucket when it next needs it.
     pub fn forget_image(&self, image: &Name) {
         self.state.images.forget(image);

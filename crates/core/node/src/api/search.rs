@@ -1,15 +1,15 @@
 //! Lists of the machines that match a filter.
 //!
 //! The replica's index finds them, off the threads that serve requests and only a few searches at a
-//! time. A row lacks its labels if they are large, or if it was stored in format 5. The owners of those
-//! machines are asked, up to a limit for each page.
+//! time. A row lacks its labels if they are large, or if it was stored in format 5. It lacks what
+//! a guest runs until that has been saved. The owners of those machines are asked, up to a limit for each page.
 
 use std::collections::BinaryHeap;
 
 use futures::{StreamExt, stream};
 use roost_driver::panics::contain_call;
 use roost_gossip::{Among, Query};
-use roost_types::{Code, HostName, Name, PackedMap, Pairs, Result};
+use roost_types::{Code, Drivers, HostName, Name, PackedMap, Pairs, Result, SoftwareId};
 
 use super::Node;
 use super::status::{MachineInfo, MachineState, state_of_all};
@@ -29,6 +29,23 @@ pub struct Filter {
     pub state: Option<MachineState>,
     /// Its host, as a list shows it.
     pub host: Option<HostName>,
+    /// That it runs something other than this, which a reboot would give it.
+    pub outdated_by: Option<SoftwareId>,
+}
+
+impl Filter {
+    /// Whether only its owner can tell if a machine of the replica matches.
+    fn is_in_doubt(&self, machine: &MachineInfo) -> bool {
+        let has_unsaved_boot = machine.state == MachineState::Running
+            && machine.settings.needs() != Drivers::NONE
+            && (machine.software, machine.platform) == (None, None);
+        !self.labels.is_empty() && machine.labels.is_none()
+            || self.outdated_by.is_some() && has_unsaved_boot
+    }
+
+    fn fits_software(&self, machine: &MachineInfo) -> bool {
+        self.outdated_by.is_none_or(|latest| machine.is_outdated(latest))
+    }
 }
 
 /// One page of a list.
@@ -73,7 +90,7 @@ impl Node {
     /// Up to `limit` machines that match `filter`, by name, from this host's replica.
     pub async fn search(&self, filter: Filter, after: Option<Name>, limit: usize) -> Result<Found> {
         self.until_lists_are_open().await?;
-        let wanted = filter.labels.clone();
+        let wanted = filter.clone();
         let scan = move |node: Self| node.scan(filter, after, limit);
         let Found { machines: candidates, mut next } = self.off_thread(scan).await?;
 
@@ -89,7 +106,7 @@ impl Node {
                 Err(_) if settled.is_some() && self.env().now() >= self.deadline() => {}
                 answer => {
                     let machine = answer?;
-                    let asked = machine.as_ref().filter(|_| !wanted.is_empty());
+                    let asked = machine.as_ref().filter(|_| !wanted.labels.is_empty());
                     labels += asked.and_then(|it| it.labels.as_ref()).map_or(0, PackedMap::len);
                     machines.extend(machine);
                     settled = Some(name);
@@ -144,8 +161,7 @@ impl Node {
     fn scan(&self, filter: Filter, after: Option<Name>, limit: usize) -> Found {
         let local = self.local();
         let among = self.narrow_by_owner(&local, &filter);
-        let Filter { labels, project, text, state, host } = filter;
-        let needs_labels = !labels.is_empty();
+        let Filter { labels, project, text, state, host, .. } = filter.clone();
         let query = Query { labels, text, among, ..Query::default() };
         let query = Query { project: self.project.clone().or(project.clone()), ..query };
         let rows = local.gossip().search(query, after);
@@ -153,10 +169,11 @@ impl Node {
             [&self.project, &project].iter().all(|it| it.is_none() || **it == machine.project)
                 && state.is_none_or(|it| it == machine.state)
                 && (host.is_none() || host == machine.host)
+                && (filter.fits_software(machine) || filter.is_in_doubt(machine))
         };
         let (mut machines, mut in_doubt) = (Vec::new(), 0);
         for machine in rows.filter_map(|row| self.describe(&local, &row)).filter(fits) {
-            in_doubt += usize::from(needs_labels && machine.labels.is_none());
+            in_doubt += usize::from(filter.is_in_doubt(&machine));
             let next = Some(machine.name.clone());
             machines.push(machine);
             if in_doubt == MAX_OWNERS_ASKED || machines.len() - in_doubt > limit {
@@ -201,21 +218,22 @@ impl Node {
         Some(among)
     }
 
-    /// The machine with its labels, if it has those that are `wanted`.
+    /// The machine with what its row lacks, if it has the labels and the software that are `wanted`.
     async fn confirm(
         &self,
         mut machine: MachineInfo,
-        wanted: &Pairs,
+        wanted: &Filter,
     ) -> Result<Option<MachineInfo>> {
-        if machine.labels.is_none() && !wanted.is_empty() {
-            machine.labels = match Box::pin(self.machine((&machine.name).into())).await {
-                Err(error) if error.code == Code::NotFound => return Ok(None),
-                asked => asked?.labels,
-            };
+        if wanted.is_in_doubt(&machine) {
+            MachineInfo { labels: machine.labels, software: machine.software, .. } =
+                match Box::pin(self.machine((&machine.name).into())).await {
+                    Err(error) if error.code == Code::NotFound => return Ok(None),
+                    asked => asked?,
+                };
         }
-        let matches =
-            wanted.is_empty() || machine.labels.as_ref().is_some_and(|it| it.includes(wanted));
-        Ok(matches.then_some(machine))
+        let has_labels = wanted.labels.is_empty()
+            || machine.labels.as_ref().is_some_and(|it| it.includes(&wanted.labels));
+        Ok((has_labels && wanted.fits_software(&machine)).then_some(machine))
     }
 
     /// The replica is by name, so this goes through all that match, and keeps the first `limit`.

@@ -6,7 +6,7 @@ use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
 use roost_types::{
     Code, Epoch, HostName, IncarnationId, Instant, Kind, Life, LogName, Name, PackedMap, Platform,
-    Profile, Result, Row, Settings,
+    Profile, Result, Row, Settings, SoftwareId,
 };
 
 use super::{Node, Target};
@@ -56,6 +56,10 @@ pub struct MachineInfo {
     pub superseded: Option<String>,
     /// What its memory was last saved on, if it is a Linux machine that has saved any since its boot.
     pub platform: Option<Platform>,
+    /// What its guest or its saved memory runs, if that is known.
+    pub software: Option<SoftwareId>,
+    /// The release of that kernel, unless this comes from the replica.
+    pub kernel_release: Option<String>,
     /// In the answer to a fork or a restore, whether it will resume its memory and not boot.
     pub memory_kept: Option<bool>,
     /// When it may have gone back to saved state, if its clients may not know that yet. The replica
@@ -63,6 +67,14 @@ pub struct MachineInfo {
     pub went_back_unix_ms: Option<u64>,
     /// The same, until a client has accepted that, however long ago it was told.
     pub unaccepted_loss_unix_ms: Option<u64>,
+}
+
+impl MachineInfo {
+    /// Whether a reboot would update it, in a fleet that supplies `latest`. Memory that does not say what it
+    /// runs was saved before format 7.
+    pub fn is_outdated(&self, latest: SoftwareId) -> bool {
+        self.software.map_or(self.platform.is_some(), |it| it.is_outdated(latest))
+    }
 }
 
 /// What a machine is doing.
@@ -183,6 +195,9 @@ impl Node {
             let labels = profile.as_ref().map(|it| it.labels.clone());
             let info = MachineInfo {
                 sleeps_while_waiting: profile.as_ref().is_some_and(|it| it.sleep_while_waiting),
+                kernel_release: record
+                    .machine()
+                    .and_then(|it| Some(it.saved.software.as_ref()?.kernel_release.clone())),
                 life,
                 labels,
                 profile,
@@ -238,6 +253,8 @@ impl Node {
             unresumed: None,
             superseded: None,
             platform: machine.platform,
+            software: machine.software,
+            kernel_release: None,
             memory_kept: None,
             went_back_unix_ms: None,
             unaccepted_loss_unix_ms: None,
@@ -276,7 +293,9 @@ impl Node {
             life: report.life,
             unresumed: report.unresumed,
             superseded: report.superseded,
-            platform: report.row.machine()?.platform,
+            platform: row.platform,
+            software: report.software.as_ref().map(|it| it.id),
+            kernel_release: report.software.map(|it| it.kernel_release),
             profile,
             transition,
             memory_kept: None,

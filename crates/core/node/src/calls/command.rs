@@ -298,6 +298,8 @@ tagged! {
         ignorable moved_ago_ms: Option<u32>,
         /// The newest checkpoint of a guest that the machine was taken from.
         ignorable superseded: Option<String>,
+        /// What its guest runs, or else its saved memory.
+        ignorable software: Option<Box<roost_types::Software>>,
     }
 }
 

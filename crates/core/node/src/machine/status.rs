@@ -189,6 +189,10 @@ impl Status {
             went_back: record.machine().and_then(|machine| machine.went_back),
             has_memory: None,
             moved_ago_ms: None,
+            software: match &self.gate {
+                Some(gate) => gate.guest.software().map(Box::new),
+                None => record.machine().and_then(|it| it.saved.software.clone()),
+            },
             unresumed: record.machine().and_then(super::set_aside::latest),
             superseded: record.machine().and_then(super::superseded::latest),
             unknown: Default::default(),

@@ -2,10 +2,12 @@
 //! BusyBox's `tar` and `chown` would drop extended attributes, such as file capabilities, and large owners.
 
 pub mod members;
+mod own_files;
 pub mod pack;
 #[cfg(test)]
 mod tests;
 mod unpack;
+pub mod zstd;
 
 use std::fs;
 use std::io::{self, BufReader, BufWriter, Read};
@@ -16,8 +18,9 @@ use anyhow::Context;
 use flate2::bufread::MultiGzDecoder;
 use lzma_rust2::XzReader;
 use rustix::fs::{XattrFlags, lgetxattr, lsetxattr};
-use ruzstd::decoding::StreamingDecoder;
 use walkdir::WalkDir;
+
+use self::own_files::OwnFiles;
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// Linux's limit on the value of an extended attribute, and on the list of a file's.
@@ -28,9 +31,11 @@ const ATTRIBUTE_KEY: &[u8] = b"SCHILY.xattr.";
 /// Does what `arguments` say. The flags of `unpack` mean what they do to `tar`.
 pub fn run(arguments: &[&str]) -> anyhow::Result<()> {
     match *arguments {
-        ["pack", directory] => {
+        ["pack", directory, ref bare_root @ ..] => {
             let output = fs::File::from(rustix::io::dup(io::stdout())?);
-            pack::pack(directory.as_ref(), BufWriter::with_capacity(BUFFER_BYTES, output))
+            let own =
+                bare_root.first().map(|it| OwnFiles::in_root(it.as_ref())).unwrap_or_default();
+            pack::pack(directory.as_ref(), &own, BufWriter::with_capacity(BUFFER_BYTES, output))
         }
         ["unpack", directory, flags] => {
             // No path and no link in the archive can then lead out of the directory.
@@ -44,7 +49,7 @@ pub fn run(arguments: &[&str]) -> anyhow::Result<()> {
         }
         ["chown", uid, gid, path] => give_away(path.as_ref(), uid.parse()?, gid.parse()?),
         ["unxz", path] => print(XzReader::new(BufReader::new(fs::File::open(path)?), true)),
-        ["unzstd", path] => print(StreamingDecoder::new(BufReader::new(fs::File::open(path)?))?),
+        ["unzstd", path] => print(zstd::Decoder::new(BufReader::new(fs::File::open(path)?))),
         _ => anyhow::bail!("this is run by a build, and not by hand"),
     }
 }

@@ -14,6 +14,7 @@ use tar::{EntryType, Header, HeaderMode};
 use walkdir::WalkDir;
 
 use super::members::{self, Records};
+use super::own_files::OwnFiles;
 use super::{ATTRIBUTE_KEY, MAX_ATTRIBUTE_BYTES};
 
 struct Packer<W: Write> {
@@ -22,9 +23,12 @@ struct Packer<W: Write> {
     first_names: HashMap<(u64, u64), Vec<u8>>,
 }
 
-pub(super) fn pack(directory: &Path, output: impl Write) -> anyhow::Result<()> {
+/// `directory` has a directory for each source. A source is packed even if it is among `own`, since
+/// somebody has named it.
+pub(super) fn pack(directory: &Path, own: &OwnFiles, output: impl Write) -> anyhow::Result<()> {
     let mut packer = Packer { archive: tar::Builder::new(output), first_names: HashMap::new() };
-    for entry in WalkDir::new(directory).min_depth(1) {
+    let is_wanted = |entry: &walkdir::DirEntry| entry.depth() <= 2 || !own.has(entry.path());
+    for entry in WalkDir::new(directory).min_depth(1).into_iter().filter_entry(is_wanted) {
         let path = entry?.into_path();
         let name = path.strip_prefix(directory)?;
         packer.add(&path, name).with_context(|| format!("cannot copy {}", name.display()))?;

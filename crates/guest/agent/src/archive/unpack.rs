@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use tar::EntryType;
 
 use super::members::{self, Member, Members};
-use super::{ATTRIBUTE_KEY, BUFFER_BYTES};
+use super::{ATTRIBUTE_KEY, BUFFER_BYTES, MAX_ATTRIBUTE_BYTES};
 
 /// Links are followed, so only a process whose root directory is `root` may unpack a stranger's archive.
 pub(super) fn unpack(archive: impl Read, root: &Path, keeps_dates: bool) -> anyhow::Result<()> {
@@ -95,6 +95,15 @@ fn describe(member: &Member, path: &Path, keeps_date: bool) -> anyhow::Result<()
         match lsetxattr(path, name, value, XattrFlags::empty()) {
             // Linux has no attribute of that kind, such as those of macOS.
             Ok(()) | Err(Errno::OPNOTSUPP) => {}
+            // A filesystem from before format 7 has one block for all of a file's attributes.
+            Err(Errno::NOSPC) if name.starts_with(b"user.") && has_room(path) => {
+                let (name, file) =
+                    (String::from_utf8_lossy(name), path.file_name().unwrap_or_default());
+                eprintln!(
+                    "warning: {} is copied without {name}, which is too large",
+                    file.display()
+                );
+            }
             Err(error) => bail!("its attribute {}: {error}", String::from_utf8_lossy(name)),
         }
     }
@@ -105,4 +114,10 @@ fn describe(member: &Member, path: &Path, keeps_date: bool) -> anyhow::Result<()
         utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?;
     }
     Ok(())
+}
+
+/// Whether the filesystem of `path` has the blocks and the inode that the largest attribute takes.
+fn has_room(path: &Path) -> bool {
+    rustix::fs::statvfs(path)
+        .is_ok_and(|it| it.f_ffree > 0 && it.f_bavail * it.f_frsize > MAX_ATTRIBUTE_BYTES as u64)
 }

@@ -39,8 +39,8 @@ pub enum Image {
     },
     /// Make an image from a Dockerfile, or else from Debian's packages
     ///
-    /// A fleet's first image must be `base`, from Debian's packages, since hosts take the kernel of every
-    /// other from it. That needs the bucket's keys. A Dockerfile needs only a host.
+    /// A fleet's first image must be `base`, from Debian's packages, since its kernel is the fleet's.
+    /// That needs the bucket's keys. A Dockerfile needs only a host.
     ///
     /// Debian's packages include Python, Node.js, a C compiler and git. With the name `code-interpreter-v1`
     /// the image also gets the server for E2B's `run_code`, and 1024 MiB of memory.

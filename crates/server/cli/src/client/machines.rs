@@ -138,6 +138,9 @@ pub struct Filter {
     /// Only the machines of this project
     #[arg(long, value_name = "NAME")]
     project: Option<String>,
+    /// Only the Linux machines to which a reboot would give another init, agent or kernel
+    #[arg(long)]
+    outdated: bool,
 }
 
 /// The arguments of `roost fork`.
@@ -246,6 +249,7 @@ pub async fn list(api: &Api, output: Output, filter: Filter) -> anyhow::Result<(
     query.extend(filter.state.map(|state| ("state", state)));
     query.extend(filter.host.map(|host| ("host", host)));
     query.extend(filter.project.map(|project| ("project", project)));
+    query.extend(filter.outdated.then(|| ("outdated", "true".into())));
     output.table(&api.list_where("machines", &query).await?, "machines", MACHINE_COLUMNS)
 }
 

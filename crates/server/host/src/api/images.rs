@@ -202,6 +202,16 @@ pub async fn delete(
 
 impl Api {
     /// The builds, confined as `node` is.
+    /// What a reboot would give a Linux machine, unless it takes longer than this to find out.
+    pub(super) async fn latest_software(
+        &self,
+        node: &Node,
+        patience: std::time::Duration,
+    ) -> roost_types::Result<roost_types::SoftwareId> {
+        self.env.formats().require_v7("telling which machines are outdated")?;
+        self.builds(node).supplies().latest(patience).await
+    }
+
     pub(super) fn builds(&self, node: &Node) -> Builds {
         let all = self.builds.get().expect("the API gets its builds before its node");
         all.clone().for_caller(node)

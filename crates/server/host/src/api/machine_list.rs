@@ -6,7 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::Uri;
-use roost_node::{Filter, Found, MachineState};
+use roost_node::{Filter, Found, MachineState, Node};
+use roost_types::tuning::PROMISED_WAIT;
 use serde::de::value::{Error as ValueError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -43,6 +44,9 @@ struct Filters {
     project: Option<String>,
     /// Only names that contain this.
     search: Option<String>,
+    /// If it is `true`, only the Linux machines to which a reboot would give another init, agent or kernel.
+    #[param(pattern = "^true$")]
+    outdated: Option<String>,
 }
 
 #[derive(ToSchema)]
@@ -51,7 +55,7 @@ struct Filters {
 struct LabelFilter(String);
 
 /// The filter in a query, or None if it asks for two values of one label, and so matches nothing.
-fn filter_in(query: &str) -> Reply<Option<Filter>> {
+async fn filter_in(query: &str, api: &Api, node: &Node) -> Reply<Option<Filter>> {
     let (mut filter, mut is_possible) = (Filter::default(), true);
     let parameters: Vec<(String, String)> = serde_urlencoded::from_str(query).map_err(bad)?;
     for (name, value) in parameters {
@@ -62,6 +66,13 @@ fn filter_in(query: &str) -> Reply<Option<Filter>> {
                 let (key, value) = label.ok_or_else(|| bad("label must be `key=value`"))?;
                 let before = filter.labels.insert(key.into(), value.into());
                 is_possible &= before.is_none_or(|it| it == value);
+            }
+            // Nor must a blank here have every machine rebooted.
+            "outdated" if value != "true" => return Err(bad("outdated can only be `true`")),
+            "outdated" => {
+                // This list is what comes straight after a new `base`.
+                node.hear_of_image(&roost_image::recipe::base()).await?;
+                filter.outdated_by = Some(api.latest_software(node, PROMISED_WAIT / 2).await?);
             }
             // A client that fills in `?state=&host=` leaves blank what it has no value for.
             _ if value.is_empty() => {}
@@ -96,7 +107,7 @@ pub async fn list(
     uri: Uri,
 ) -> Reply<Response> {
     let (after, limit) = page.bounds()?;
-    let Some(filter) = filter_in(uri.query().unwrap_or_default())? else {
+    let Some(filter) = filter_in(uri.query().unwrap_or_default(), &api, &call.node).await? else {
         return Ok(Json(Machines::default()).into_response());
     };
     let Found { machines, next } = call.node.search(filter, after, limit).await?;

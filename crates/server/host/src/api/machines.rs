@@ -7,7 +7,10 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use http::{HeaderMap, StatusCode};
 use roost_node::{Extras, MachineInfo, MachineState, Transition};
-use roost_types::{Code, Epoch, Name, PackedMap, Pairs, Ports, Schedule, Settings, Update};
+use roost_types::tuning::PROMISED_WAIT;
+use roost_types::{
+    Code, Drivers, Epoch, Name, PackedMap, Pairs, Ports, Schedule, Settings, Update,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -269,6 +272,17 @@ pub struct Machine {
     /// had there. A list may leave this out.
     #[serde(skip_serializing_if = "Option::is_none")]
     superseded_checkpoint: Option<String>,
+    /// Which build of init and the agent its guest or its saved memory runs. It is left out if the machine
+    /// is to boot, or was booted by a host of format 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    agent: Option<String>,
+    /// The release of that guest's kernel. A list may leave this out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kernel: Option<String>,
+    /// Whether a reboot would give it another init, agent or kernel. Only a read of one Linux machine shows
+    /// this, from format 7.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outdated: Option<bool>,
 }
 
 /// `asleep` means that the guest's process is gone and the machine's state is in the bucket.
@@ -344,6 +358,9 @@ impl Api {
             emulated: machine.platform.map(|it| !it.has_kvm()),
             unresumed_checkpoint: machine.unresumed,
             superseded_checkpoint: machine.superseded,
+            agent: machine.software.map(|it| hex::encode(it.agent)),
+            kernel: machine.kernel_release,
+            outdated: None,
         }
     }
 
@@ -441,7 +458,14 @@ pub async fn show(
     let moved_to = moved_to.map(|it| [("roost-moved-to", it.to_string())]);
     let life = machine.life.map(|it| [("roost-life", format!("{:x}", it.0.0))]);
     let egress = api.rules_of(&machine, &call).await?;
-    Ok((header, moved_to, life, api.present_with(StatusCode::OK, machine, egress)).into_response())
+    let mut outdated = None;
+    if machine.settings.needs() != Drivers::NONE {
+        // Every command of a client begins with this call, so it does not wait for a slow bucket.
+        let latest = api.latest_software(&call.node, PROMISED_WAIT / 10).await;
+        outdated = latest.ok().map(|latest| machine.is_outdated(latest));
+    }
+    let (epoch, machine) = (machine.epoch, Machine { egress, outdated, ..api.describe(machine) });
+    Ok((header, moved_to, life, at_epoch(epoch, Json(machine))).into_response())
 }
 
 /// Change a machine's settings, which does not wake it

@@ -42,6 +42,11 @@ impl HostDrivers {
         linux.take_processor_from(fleet).await
     }
 
+    /// See [`QemuDriver::boot_with`].
+    pub fn boot_with(&self, supplier: Arc<dyn roost_qemu::Supplier>) {
+        self.linux.iter().for_each(|linux| linux.boot_with(supplier.clone()));
+    }
+
     pub fn inherit(&self, inheritance: Option<roost_qemu::Inheritance>) {
         if let Some((linux, inheritance)) = self.linux.as_ref().zip(inheritance) {
             linux.inherit(inheritance);

@@ -159,7 +159,7 @@ async fn serve(
     let (network, driver) = (port.peer_client(), drivers.clone());
     let parts = Parts { env: env.clone(), bucket, fleet: fleet.clone(), network, chunks, driver };
     let (vault, keys_read) = vault::prepare(&parts, &secrets.key);
-    let builds = builds::prepare(&args, &parts, policy.clone());
+    let builds = builds::prepare(&args, &parts, policy.clone(), drivers.clone());
     let config = config(&args, port.address(), &*parts.driver);
     let node = tokio::select! {
         node = Node::start(config, parts) => node,

@@ -63,7 +63,8 @@ impl Agent {
         self.call(words, more, false, None, &mut |_| {}).await
     }
 
-    /// Runs one of the functions in `steps.sh`, and returns the last line that it printed.
+    /// Runs one of the functions in `steps.sh`, and returns the last line that it printed. Its
+    /// warnings go to the log.
     #[roost_types::boxed]
     pub async fn own(&self, function: &str, arguments: &[&str]) -> anyhow::Result<Vec<u8>> {
         // With `-p`, bash takes no start-up file and no options from the image's variables.
@@ -74,8 +75,11 @@ impl Agent {
             ("NAME_SERVER".into(), roost_init::protocol::HOST.to_string()),
         ];
         let mut last = Vec::new();
-        match self.call(&words, &variables.into(), true, None, &mut |line| last = line.into()).await
-        {
+        let mut on_line = |line: &[u8]| match line.starts_with(b"warning: ") {
+            true => self.log.output(line),
+            false => last = line.into(),
+        };
+        match self.call(&words, &variables.into(), true, None, &mut on_line).await {
             Err(_) if !last.is_empty() => {
                 bail!(plain(&String::from_utf8_lossy(&last), MAX_LINE_BYTES))
             }

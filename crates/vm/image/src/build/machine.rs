@@ -123,10 +123,6 @@ impl Build {
                     _ => Network::Open,
                 };
                 let guest = builder.boot_aside(MIN_STEPS_MEMORY_MIB, network).await?;
-                if matches!(action, Action::Wipe) {
-                    // It has begun `/etc/rc.local`, whose work would stay half done in the image.
-                    builder.await_agent(&*guest).await?;
-                }
                 (Agent { guest, log: self.log.clone() }, builder.disk())
             }
         };
@@ -210,7 +206,7 @@ impl Build {
             }
             Incoming::Stage(from, patterns) => {
                 // This fork is never finished. It keeps that disk's packs while they are read.
-                let source = self.fork(&from.stored, from.shape, None).await?;
+                let mut source = self.fork(&from.stored, from.shape, None).await?;
                 let guest = source.boot_aside(MIN_STEPS_MEMORY_MIB, Network::Closed).await?;
                 let (source, port) =
                     (Agent { guest, log: self.log.clone() }, FILES_PORT.to_string());

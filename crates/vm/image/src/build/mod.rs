@@ -70,9 +70,6 @@ pub async fn give_defaults(
     if !defaults.volumes.is_empty() {
         agent.own("make_volumes", &Vec::from_iter(defaults.volumes.iter().map(|it| &**it))).await?;
     }
-    if defaults.stop_signal.is_some() && agent.own("heeds_stop_signal", &[]).await? != b"yes" {
-        agent.log.say("warning: STOPSIGNAL does nothing on an image that an earlier Roost made");
-    }
     agent.own("set_defaults", &[&machine::json_of(defaults)?]).await.map(drop)
 }
 

@@ -94,7 +94,7 @@ impl Build {
         let mut start = Point::new(key, stored, shape, Defaults::default());
         if !self.is_plain() {
             let read = self.reach(&mut start, &mut Machine::default(), &Action::ReadDefaults).await;
-            read.context("cannot build on that image; if an earlier Roost made it, make it again")?;
+            read.context("cannot build on that image")?;
         }
         Ok(start)
     }

@@ -42,7 +42,7 @@ impl Point {
     pub fn new(key: Key, stored: Stored, shape: Shape, defaults: Defaults) -> Self {
         Self {
             // What another release has made of a step is not taken from the cache.
-            key: key.then(&STEPS),
+            key: key.then(&(STEPS, crate::own_programs::version())),
             stored,
             shape,
             defaults,

@@ -96,7 +96,7 @@ drop_caches_and_freeze() {
 }
 
 # Until the next `settle`, the account `user` gives way to one that asks for its number or its name.
-# Where an image's programs or its kernel cannot do that, the step says what is taken.
+# Where the kernel cannot do that, the step says what is taken.
 watch_accounts() {
     /.roost/yield-user watch || true
 }
@@ -118,11 +118,6 @@ make_volumes() {
         until [[ -e ${found:-/} || -L $found ]]; do found=${found%/*}; done
         [[ ! -d ${found:-/} ]] || mkdir -p "/$path"
     done
-}
-
-# An image keeps the init that it was made with.
-heeds_stop_signal() {
-    [[ ! -e /.roost/heeds-stop-signal ]] || printf yes
 }
 
 show_defaults() {
@@ -208,7 +203,8 @@ make_account() {
 send() {
     local port=$1 count=0 pattern path place stage=/run/roost/sending.$$ IFS=
     shift
-    mkdir "$stage"
+    mkdir "$stage" "$stage.root"
+    mount --bind / "$stage.root"
     # This guest's disk is not saved.
     rm -rf $caches
     for pattern; do
@@ -222,7 +218,7 @@ send() {
             mount --bind "$path" "$place"
         done
     done
-    exec nc -l -p "$port" -e /.roost/archive pack "$stage"
+    exec nc -l -p "$port" -e /.roost/archive pack "$stage" "$stage.root"
 }
 
 # Unpacks the tar file that comes to the port "$1", with the further flags "$2".
@@ -253,7 +249,7 @@ merge() {
             continue
         elif [[ -L $entry && $target = /lib && ! -L /lib && -L $modules ]]; then
             # Init has made this directory, in an image that had none.
-            rm "$modules"
+            find /lib/modules -maxdepth 1 -type l -exec rm {} +
             rmdir /lib/modules /lib
         elif [[ -d $entry && ! -L $entry && -f $target && ! -L $target && $keeps_files = true ]]; then
             fail "cannot copy a directory onto the file $target"
@@ -299,11 +295,15 @@ any_xzcat() {
     /.roost/archive unxz "$1"
 }
 
+zstdcat() {
+    /.roost/archive unzstd "$1"
+}
+
 # If `source` is a tar file, unpacks it and sets `source` to the result. The directories that it has
 # files in, and does not list, are added to `unlisted`.
 unpack() {
     local reader path
-    for reader in zcat bzcat xzcat any_xzcat cat; do
+    for reader in zcat bzcat xzcat any_xzcat zstdcat cat; do
         prints_tar $reader "$source" || continue
         mkdir "$source.unpacked"
         # Only a directory that is not listed keeps the mode that this mask gives it.
@@ -313,16 +313,15 @@ unpack() {
         find "$source" -type d \( -perm 012 -o -perm 2012 \) -exec chmod 755 {} +
         return
     done
-    # An older image's `archive` reads neither format, so there only the name tells.
+    # What cannot be decompressed may be a tar file too.
     case $(od -An -N4 -tx1 "$source") in
-    ' 28 b5 2f fd')
-        if [[ $source =~ \.(tar\.zstd?|tzst)$ ]] || prints_tar /.roost/archive unzstd "$source"; then
-            fail "Roost does not unpack zstd: use gzip, bzip2 or xz for ${source##*/}, or COPY it and RUN tar"
-        fi
+    ' 28 b5 2f fd' | ' 5'?' 2a 4d 18')
+        (($(zstdcat "$source" 2>/dev/null | head -c 512 | wc -c) == 512)) || zstdcat "$source" &>/dev/null ||
+            fail "cannot unpack ${source##*/}: it is damaged, or its window is over 128 MiB; COPY takes it as it is"
         ;;
     ' fd 37 7a 58')
         [[ ! $source =~ \.(tar\.xz|txz)$ ]] || xzcat "$source" &>/dev/null || any_xzcat "$source" &>/dev/null ||
-            fail "cannot unpack ${source##*/}: it is damaged, or an earlier Roost made this image"
+            fail "cannot unpack ${source##*/}: it is damaged"
         ;;
     esac
 }

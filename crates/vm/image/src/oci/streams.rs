@@ -1,14 +1,12 @@
 //! Readers that check, limit, decompress or keep what passes through them.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{bail, ensure};
 use ring::digest;
-use ruzstd::decoding::errors::{FrameDecoderError, ReadFrameHeaderError};
-use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 
 use crate::tuning::{READ_BYTES, UNPACKED_DISKS};
 
@@ -85,39 +83,10 @@ pub fn decompressed<'a>(mut stream: impl Read + 'a) -> io::Result<Box<dyn Read +
     Ok(match magic[..] {
         [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(source)),
         [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
-            Box::new(Zstd { source, frame: FrameDecoder::new() })
+            Box::new(roost_agent::archive::zstd::Decoder::new(source))
         }
         _ => Box::new(source),
     })
-}
-
-/// `ruzstd` reads one frame. A `zstd:chunked` layer has one for each file, and some to be skipped.
-struct Zstd<R> {
-    source: R,
-    frame: FrameDecoder,
-}
-
-impl<R: BufRead> Read for Zstd<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self { source, frame } = self;
-        while frame.can_collect() == 0 {
-            let step = if !frame.is_finished() {
-                frame.decode_blocks(&mut *source, BlockDecodingStrategy::UptoBlocks(1)).map(drop)
-            } else if source.fill_buf()?.is_empty() {
-                return Ok(0);
-            } else {
-                frame.reset(&mut *source)
-            };
-            match step {
-                Err(FrameDecoderError::ReadFrameHeaderError(ReadFrameHeaderError::SkipFrame {
-                    length,
-                    ..
-                })) => drop(io::copy(&mut source.take(length.into()), &mut io::sink())?),
-                other => other.map_err(io::Error::other)?,
-            }
-        }
-        frame.read(buffer)
-    }
 }
 
 /// An unnamed scratch file that keeps streams, one after another.

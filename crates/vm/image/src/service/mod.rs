@@ -36,6 +36,7 @@ use crate::recipe::{Recipe, Sizes, Source};
 use crate::records::log::{Line, Log};
 use crate::records::{BuildRecord, Order, Phase, no_build};
 use crate::registry::Rules;
+use crate::supplier::Supplies;
 use crate::tuning::{ACCEPTED_BUILDS, BUILD_TIMEOUT, MAX_TITLES, READS_AT_ONCE, RUNNING_BUILDS};
 use crate::workshop::{Stored, Workshop};
 
@@ -49,6 +50,7 @@ pub struct Builds {
     /// The silent builds that this host is watching.
     watched: Arc<Mutex<BTreeSet<Uuid>>>,
     shop: Arc<Workshop>,
+    supplies: Arc<Supplies>,
     rules: Rules,
     threads: Handle,
     /// The builds of each project that are running, and those together with the ones that wait.
@@ -70,16 +72,23 @@ fn latest_key(name: &Name) -> String {
 impl Builds {
     /// All that takes long is done on `threads`.
     pub fn new(shop: Workshop, rules: Rules, threads: Handle) -> Self {
+        let shop = Arc::new(shop.retrying_for(BUILD_TIMEOUT));
         Self {
             scope: Scope::default(),
             caller: None,
             watched: Arc::default(),
-            shop: Arc::new(shop.retrying_for(BUILD_TIMEOUT)),
+            supplies: Supplies::of(shop.clone()).into(),
+            shop,
             rules,
             threads,
             running: FairLimit::new(RUNNING_BUILDS).into(),
             accepted: FairLimit::new(ACCEPTED_BUILDS).into(),
         }
+    }
+
+    /// What this host's boots get.
+    pub fn supplies(&self) -> &Arc<Supplies> {
+        &self.supplies
     }
 
     /// The same handle, confined to `project` if that is given.

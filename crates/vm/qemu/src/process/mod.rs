@@ -193,9 +193,9 @@ impl Qemu {
         self.qmp.lock().await.call("migrate-incoming", from).await.map(drop)
     }
 
-    /// Types an empty line on the console.
-    pub fn press_enter(&self) -> io::Result<()> {
-        io::Write::write_all(&mut &self.keyboard, b"\n")
+    /// Types a line on the console.
+    pub fn type_line(&self, line: &str) -> io::Result<()> {
+        io::Write::write_all(&mut &self.keyboard, format!("{line}\n").as_bytes())
     }
 
     /// Waits for a step of a boot. If that fails or is late, this ends the process and says why.

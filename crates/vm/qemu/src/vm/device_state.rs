@@ -59,6 +59,8 @@ roost_types::tagged! {
         ignorable service_counts: ServiceCounts,
         /// The answers to its look-ups that it may still be using.
         ignorable addresses: Vec<SavedAddress>,
+        /// What its host supplied at its boot.
+        ignorable software: Option<roost_types::Software>,
     }
 }
 

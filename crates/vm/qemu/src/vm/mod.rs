@@ -1,5 +1,6 @@
 //! A Linux guest from its start to its end.
 
+mod booting;
 mod device_state;
 mod flushing;
 mod guest_files;
@@ -21,8 +22,8 @@ use parking_lot::Mutex;
 use roost_chunks::Space;
 use roost_chunks::prefetch::WorkingSet;
 use roost_driver::{Guest, GuestError, Launch, Stream, Variables};
-use roost_init::protocol::{Call, FREEZES, PARKS};
-use roost_types::{Platform, ServiceCounts};
+use roost_init::protocol::{Call, FREEZES, Role};
+use roost_types::{Platform, ServiceCounts, Software};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{timeout, timeout_at};
 
@@ -37,7 +38,6 @@ use self::refreshing::{CatchingUp, Refresher};
 use self::service::Declaration;
 use self::trimming::Frozen;
 use self::trust::Trust;
-use crate::boot::Boot;
 use crate::memory::{Ledger, Saving};
 use crate::net::Policy;
 use crate::process::Qemu;
@@ -77,10 +77,7 @@ impl Vm {
         Self {
             trust: Trust::new(qemu.network.clone(), saved.hardware.authority),
             qemu: Arc::new(qemu),
-            refresher: Refresher {
-                name: "localhost".parse().expect("it is a DNS label"),
-                clock: None,
-            },
+            refresher: Refresher { name: Role::Helper.name(0), clock: None },
             catching_up: CatchingUp::default(),
             halter: None,
             default_port: 0,
@@ -111,20 +108,6 @@ impl Vm {
         self.saved.image = None;
         self.report_crash();
         self
-    }
-
-    /// Boots a guest whose kernel has started, and is stopped where it waits to find its disks.
-    pub async fn boot(mut self, deadline: tokio::time::Instant) -> Result<Self, GuestError> {
-        let booted = async {
-            self.run(None).await?;
-            self.qemu.press_enter()?;
-            self.qemu.network.listening().await;
-            self.refreshed(None, Instant::now()).await?;
-            Ok(self.qemu.network.booted().await)
-        };
-        self.saved.parks = self.qemu.boot_step(deadline, booted).await? >= PARKS;
-        *self.qemu.files.boot.lock() = Boot::default();
-        Ok(self)
     }
 
     /// Loads the saved state, and returns once the guest runs and has been refreshed.
@@ -343,6 +326,10 @@ impl Guest for Vm {
 
     fn platform(&self) -> Option<Platform> {
         Some(self.saved.platform)
+    }
+
+    fn software(&self) -> Option<Software> {
+        self.saved.hardware.software.clone()
     }
 
     fn cpu_time(&self) -> Option<Duration> {

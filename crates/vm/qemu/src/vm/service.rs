@@ -1,6 +1,6 @@
 //! Tells a guest's init which service to keep running.
 //!
-//! Init ignores the command that it has already, and an image keeps its init. So the host has a service
+//! Init ignores the command that it has already, and a resumed guest keeps its init. So the host has a service
 //! started anew by declaring none first.
 
 use std::sync::Arc;

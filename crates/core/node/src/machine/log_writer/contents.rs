@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use roost_chunks::{Frozen, Manifest};
 use roost_driver::DiskError;
 use roost_fence::record::{Resume, Snapshot};
-use roost_types::Platform;
+use roost_types::{Platform, Software};
 
 use crate::machine::disks::{DiskPages, FrozenDisk, Spaces, Volume};
 use crate::machine::recovery_point::CaptureDate;
@@ -33,6 +33,7 @@ pub struct Capture {
     pub(super) disk: FrozenDisk,
     pub resume: Resume,
     platform: Option<Platform>,
+    software: Option<Box<Software>>,
     pub(super) spaces: Spaces,
     pub(super) date: CaptureDate,
     pub(super) moment: Arc<Moment>,
@@ -59,6 +60,7 @@ impl Capture {
         date: CaptureDate,
         resume: Resume,
         platform: Option<Platform>,
+        software: Option<Software>,
         is_first: bool,
     ) -> Box<Self> {
         let (memory, devices) = (spaces.memory.freeze(), spaces.devices.freeze());
@@ -69,6 +71,7 @@ impl Capture {
             disk,
             resume,
             platform,
+            software: software.map(Box::new),
             spaces: spaces.clone(),
             date,
             moment: Arc::default(),
@@ -96,7 +99,8 @@ impl Capture {
     /// All that it holds, once its memory and devices are in `saved` and its root disk in `disk`.
     pub(super) fn snapshot(&self, saved: &Snapshot, disk: Manifest) -> Snapshot {
         let (resume, platform) = (Some(self.resume.clone()), self.platform);
-        Snapshot { disk, resume, platform, staged: Manifest::default(), ..saved.clone() }
+        let (software, staged) = (self.software.clone(), Manifest::default());
+        Snapshot { disk, resume, platform, software, staged, ..saved.clone() }
     }
 }
 

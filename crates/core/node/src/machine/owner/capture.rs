@@ -288,7 +288,9 @@ impl Owner<'_> {
         let runs_on = matches!(save.purpose, SaveFor::Flush | SaveFor::Snapshot);
         let date = self.recovery().capture(!runs_on && !save.is_hung);
         self.captured_on = save.gate.guest.platform();
-        Ok((Capture::new(&self.spaces, date, resume, self.captured_on, is_first), pause))
+        // A host of format 6 would keep this through a boot of its own.
+        let software = save.gate.guest.software().filter(|_| self.env.formats().has_v7());
+        Ok((Capture::new(&self.spaces, date, resume, self.captured_on, software, is_first), pause))
     }
 
     /// Returns the guest's device state, and whether it has parked as well as it can.

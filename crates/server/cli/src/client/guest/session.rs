@@ -39,7 +39,7 @@ pub struct Session<'a> {
     client: u64,
     on_terminal: bool,
     writer: Writer,
-    /// Whether the agent counts input. One from an older image would take a repeat for more.
+    /// Whether the agent counts input. One from an earlier release would take a repeat for more.
     is_input_counted: Cell<bool>,
 }
 

@@ -21,7 +21,7 @@ use crate::client::tunnel::{Refusal, Tunnel};
 /// How the first release of the server names itself. It takes a break for the end of a command's input.
 const OUTDATED_SERVER_ID: &[u8] = b"SSH-2.0-russh";
 
-/// A machine keeps the agent of its image, so this may first have to bring it a server.
+/// A resumed guest may have an older agent, so this may first have to bring it a server.
 pub async fn ssh_proxy(api: &Api, machine: Name) -> anyhow::Result<()> {
     let path = format!("/v1/machines/{machine}/ssh");
     let finding = Agent::find(api, machine, Some("root".into()));

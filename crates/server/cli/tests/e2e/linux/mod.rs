@@ -35,6 +35,7 @@ mod ssh;
 mod starting;
 mod state;
 mod superseded;
+mod supplied;
 mod thawing;
 mod trouble;
 mod tunnels;

@@ -75,9 +75,15 @@ async fn steps_get_their_arguments_and_caches_and_the_image_keeps_only_what_it_s
     assert_shows(&lab, &table).await;
 }
 
+/// A copy of all of `files` brings none of what Roost has added to that (W1615).
 const BESIDE_USER: &str = "
 RUN echo svc:x:10001:10001::/:/bin/sh >>/etc/passwd && rm /etc/sudoers.d/roost
+FROM scratch AS files
+COPY data /etc/
 FROM base
+COPY --from=files / /
+COPY --from=files / /whole
+RUN id www-data && [ $(stat -c %a /root) = 700 ]
 COPY --from=empty /etc/passwd /etc/group /etc/
 COPY --chown=1000:1000 . /app
 RUN groupadd docker && usermod -aG docker user && useradd -ou 1000 twin
@@ -90,7 +96,11 @@ async fn user_is_there_from_the_first_step_with_the_rights_that_the_steps_leave_
     assert_shows(&lab, &[("id -un; ls /etc/sudoers.d", "user")]).await;
     succeeds(&mut lab.cli("rm vole")).await;
     build_vole(&lab, BESIDE_USER, "").await;
-    assert_shows(&lab, &[("id -u; id -Gn; stat -c %U /app/data", "1000 user docker user")]).await;
+    let table = [
+        ("id -u; id -Gn; stat -c %U /app/data", "1000 user docker user"),
+        ("find /whole /etc/data", "/whole /whole/etc /whole/etc/data /etc/data"),
+    ];
+    assert_shows(&lab, &table).await;
 }
 
 const CLAIMS_OF_NUMBERS: &str = r#"
@@ -156,7 +166,7 @@ async fn a_copy_describes_the_directories_that_it_lists_and_leaves_the_machine_i
     ];
     assert_shows(&lab, &table).await;
     let complaint = fails(&mut build(&lab, "ADD root.tar.zst /", "")).await;
-    assert!(complaint.contains("does not unpack zstd"), "{complaint}");
+    assert!(complaint.contains("it is damaged"), "{complaint}");
 }
 
 const VOLUMES_AND_SIGNAL: &str = r#"
@@ -256,23 +266,26 @@ async fn a_build_finds_an_account_on_a_last_line_that_has_no_newline() {
     assert_shows(&lab, &[("stat -c %u:%g /data /app", "5000:5002 5000:5001")]).await;
 }
 
-/// `packed` is a zstd frame with one block that is not compressed, of a tar file's 10,240 bytes.
+/// `packed` is a zstd frame with one block that is not compressed, of a tar file's 10,240 bytes. As from
+/// `pzstd`, a frame that is to be skipped comes first (W1614). `wide` has a window of 2 GiB.
 const ARCHIVES: &str = r"mkdir tree; seq 1000 >tree/file
     tar --format=v7 -czf old.tgz tree; tar -c tree | xz --x86 --lzma2 >filtered
     xz --x86 --lzma2 <tree/file >text.xz; head -c 40 filtered >cut.tar.xz
     frame() { printf '\050\265\057\375\000\070\001\100\001'; head -c 10240; }
-    tar -c tree | frame >packed; seq 9999 | frame >text.zst";
+    { printf '\120\052\115\030\1\0\0\0-'; tar -c tree | frame; } >packed
+    { printf '\050\265\057\375\000\250\001\100\001'; tar -c tree; } >wide; seq 9999 | frame >text.zst";
 
 #[tokio::test]
 async fn add_tells_a_tar_file_by_its_contents_and_never_leaves_one_packed() {
     let lab = lab_with_context(ARCHIVES).await;
-    build_vole(&lab, "ADD old.tgz /a/\nADD filtered text.xz text.zst tree/file /b/", "").await;
+    let steps = "ADD old.tgz /a/\nADD filtered text.xz text.zst tree/file /b/\nADD packed /c/";
+    build_vole(&lab, steps, "").await;
     let table = [
         ("ls /a; ls /b", "tree file text.xz text.zst tree"),
-        ("cat /a/tree/file /b/tree/file | wc -l", "2000"),
+        ("cat /a/tree/file /b/tree/file /c/tree/file | wc -l", "3000"),
     ];
     assert_shows(&lab, &table).await;
-    for (file, expected) in [("packed", "does not unpack zstd"), ("cut.tar.xz", "it is damaged")] {
+    for (file, expected) in [("wide", "its window is over"), ("cut.tar.xz", "it is damaged")] {
         let complaint = fails(&mut build(&lab, &format!("ADD {file} /"), "")).await;
         assert!(complaint.contains(expected), "{complaint}");
     }
@@ -305,29 +318,58 @@ async fn an_image_keeps_the_owners_that_its_steps_give_to_run_and_its_directorie
 }
 
 const LINKS_AND_ATTRIBUTES: &str = r#"mkdir files; echo x >files/a; ln files/a files/b
-    unshare -r python3 -c 'import os; os.setxattr("files/a", "security.capability", bytes([1, 0, 0, 2, 0, 32] + 14 * [0]))'"#;
+    unshare -r python3 -c 'import os; os.setxattr("files/a", "security.capability", bytes([1, 0, 0, 2, 0, 32] + 14 * [0]))'
+    python3 -c 'import tarfile; file = tarfile.TarInfo("large"); file.pax_headers["SCHILY.xattr.user.a"] = 6000 * "a"
+with tarfile.open("large.tar", "w") as archive: archive.addfile(file)'"#;
 
 #[tokio::test]
 async fn a_copy_from_the_context_keeps_hard_links_and_capabilities() {
     let lab = lab_with_context(LINKS_AND_ATTRIBUTES).await;
-    build_vole(&lab, "FROM base\nCOPY --chown=user files /c/\nCOPY files/a files/* /d/", "").await;
+    build_vole(
+        &lab,
+        "FROM base\nCOPY --chown=user files /c/\nCOPY files/a files/* /d/\nADD large.tar /",
+        "",
+    )
+    .await;
     let table = [
         ("stat -c %h /c/a /c/b /d/a /d/b", "2 2 2 2"),
         (r#"python3 -c 'import os; print(*os.listxattr("/c/b"))'"#, "security.capability"),
+        // P1612.
+        (r#"python3 -c 'import os; print(len(os.getxattr("/large", "user.a")))'"#, "6000"),
     ];
     assert_shows(&lab, &table).await;
 }
 
+/// It fills a directory if that is missing, as a database's script does, and waits half-way.
 const FIRST_BOOT: &str = r"
-    printf '#!/bin/sh\n[ -d /db ] || { mkdir /db; sleep 10; touch /db/whole; }\n: >/dev/shm/up\n' >rc.local
-    printf '#!/bin/sh\nuntil [ -e /dev/shm/up ]; do sleep 1; done\n' >rc.ready";
+    printf '#!/.roost/bin/sh\nPATH=/.roost/bin; hostname >>/ran\n[ -d /db ] || { mkdir /db; %s; touch /db/whole; }\n%s\n' \
+        'until [ -e /dev/shm/go ]; do sleep 0.1; done' ': >/dev/shm/up' >rc.local
+    printf '#!/.roost/bin/sh\nPATH=/.roost/bin; : >/dev/shm/go\nuntil [ -e /dev/shm/up ]; do sleep 0.1; done\n' >rc.ready";
 
-/// W1560.
+/// W1560 and W1561.
 #[tokio::test]
-async fn a_wipe_that_boots_a_guest_of_its_own_waits_for_rc_ready() {
+async fn rc_local_runs_in_a_build_only_if_rc_ready_says_when_it_is_done() {
     let lab = lab_with_context(FIRST_BOOT).await;
-    build_vole(&lab, "FROM base AS app\nCOPY --chmod=755 rc.* /etc/\nFROM app\nENV A=1", "").await;
-    assert_shows(&lab, &[("ls /db", "whole")]).await;
+    let script = "sh /etc/ready; ls /db; cat /ran";
+    let steps = "COPY --chmod=755 rc.local /etc/\nCOPY rc.ready /etc/ready\nFROM empty\nRUN true";
+    build_vole(&lab, steps, "").await;
+    assert_shows(&lab, &[(script, "whole vole")]).await;
+    succeeds(&mut lab.cli("create boots --image app --memory-mib 160")).await;
+    assert_eq!(lab.sh("boots", script).await, "whole\nboots");
+
+    succeeds(&mut lab.cli("rm vole")).await;
+    build_vole(&lab, &format!("{steps}\nCOPY --chmod=755 rc.ready /etc/"), "").await;
+    assert_shows(&lab, &[("ls /db; cat /ran", "whole 1-image")]).await;
+}
+
+/// P1616. Its boot writes more than a build holds uncommitted, as it grows the filesystem.
+#[tokio::test]
+async fn a_step_runs_on_the_largest_disk() {
+    let lab = lab_with_context("true").await;
+    // The step fails, which spares the wait for the image.
+    let steps = "FROM base\nRUN echo ran:$((6 * 7)); false";
+    let complaint = fails(&mut build(&lab, steps, "--disk-mib 1048576")).await;
+    assert!(complaint.contains("ran:42"), "{complaint}");
 }
 
 /// P1563.

@@ -23,9 +23,8 @@ async fn boots_that_hang_keep_no_neighbour_from_waking_or_from_booting() {
     }
     for name in hostile {
         let mut spoil = lab.cli(&format!("exec {name} --user root -- sh -c"));
-        let script =
-            "cd /.roost; rm guest-init; printf '#!/bin/sh\\nexec sleep 1d\\n' > guest-init";
-        succeeds(spoil.arg(format!("{script}; chmod +x guest-init; sync"))).await;
+        // Init waits for ever to read this.
+        succeeds(spoil.arg("mkfifo /.roost/hosts; sync")).await;
     }
     for name in ["boots"].into_iter().chain(hostile) {
         retried(async || client.call(&post(format!("/v1/machines/{name}/reboot"))).await).await;
@@ -53,8 +52,8 @@ async fn a_machine_whose_boots_fail_is_drained_and_updated_under_traffic() {
     let client = &lab.client(0).with_timeout(TEST_TIMEOUT);
     lab.create_linux("mole", "").await;
     let mut spoil = lab.cli("exec mole --user root -- sh -c");
-    let script = "cd /.roost; rm guest-init; printf '#!/bin/sh\\nsleep 1; exit 1\\n' > guest-init";
-    succeeds(spoil.arg(format!("{script}; chmod +x guest-init; sync"))).await;
+    // Init then has no place to mount it.
+    succeeds(spoil.arg("umount -l /sys && rmdir /sys && touch /sys && sync")).await;
     retried(async || client.call(&post("/v1/machines/mole/reboot")).await).await;
     lab.add_host(HostSpec::default()).await.unwrap();
     lab.acquainted().await;

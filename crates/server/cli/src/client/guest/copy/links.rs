@@ -1,7 +1,7 @@
 //! Links in a machine that are in the way of an upload.
 //!
 //! An agent follows them, as it should for a path that a user has named. They are dealt with here, and not
-//! there, since a machine keeps the agent of its image.
+//! there, since a resumed guest may have an older agent.
 
 use std::collections::HashSet;
 use std::path::Path;

@@ -161,7 +161,7 @@ impl Agent<'_> {
     /// Fails if the machine has gone back since the copy began.
     async fn confirm(&self) -> anyhow::Result<()> {
         match self.at::<Empty>("ConfirmCopy", "/".as_ref()).await {
-            // This agent is from an older image, so a move cannot be told from a crash.
+            // This agent is from an earlier release, so a move cannot be told from a crash.
             Err(error) if is_fault(&error, Code::Unimplemented) => {
                 let is_same = self.epochs.borrow().len() == 1;
                 ensure!(is_same, "the machine may have gone back during the copy; copy again");
