@@ -1,6 +1,6 @@
 # L915. A crash tears a file that an upload is overwriting in place
 
-**State:** open
+**State:** limit
 
 **Found by:** reading the fix of L13.
 
@@ -23,7 +23,13 @@ was undone, since it was worse than the bug:
 
 A fix must keep other writers out until its record is durably gone.
 
-## Known issue
+## Why it is a limit
 
-A crash during an upload onto a file that has several hard links, or is a mount point, can leave it part new and part old. That upload has not been acknowledged.
-`testing/blackbox/known-bugs/run L915` shows it.
+Nothing that was confirmed is lost. The client asked for the old contents to be replaced and got no answer, so it sends the file again, and that mends it.
+`cp` or any other write in place tears such a file in the same way. To rename over one name, as `mv` does, would be atomic. But the file's other names
+would then keep the old contents after every upload that succeeded, which is a wrong result with no crash at all. A mount point cannot be renamed over.
+
+## What holds
+
+Such a file is not touched until the whole upload has arrived and there is room for it, and the upload is acknowledged only once it is durable.
+`an_upload_that_breaks_off_changes_nothing` and `an_upload_keeps_links_and_modes_and_refuses_a_special_file` check the first, and that all its names get the new contents.

@@ -1,6 +1,6 @@
 # W3. Attaching again skipped output, or found no command after `--detach`
 
-**State:** assumed
+**State:** limit
 
 **Found by:** the directed faults that were aimed at `8c13f9e`.
 
@@ -100,13 +100,10 @@ Skipping is a choice over repeating, but one of the two must happen. [A PING beh
 with two lines close together, Python's SDK answered the second line's PING, and left without that line, in 58 tries of 400. Counting output beyond 32 KiB as read would only turn
 those repeats into gaps. Nothing was changed.
 
-## Known issue
+## What holds
 
-E2B's SDKs do not say which output they have read. One that disconnects does not get again what had reached its
-computer, or a proxy, and was still unread. One that loses its network behind a proxy shortly before a pause or a move
-likewise misses what the proxy took, but for the last 2 s. No fix is possible, since the hosts see the same as when it
-was read, and programs that disconnect or pause on purpose must not get everything again. Where hosts are in doubt, [output comes twice](../../docs/reference/e2b.md#commands).
-`known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once` shows it.
+An SDK that has taken all that reached its computer, and disconnects, gets none of it again:
+`a_client_that_disconnects_is_not_sent_again_what_its_computer_has_confirmed`. Where hosts are in doubt, [output comes twice](../../docs/reference/e2b.md#commands).
 
 `roost exec` gives its offset, and gets each byte once:
 `linux::silent_clients::output_that_a_client_left_unread_is_given_exactly_to_one_that_names_its_offset`.

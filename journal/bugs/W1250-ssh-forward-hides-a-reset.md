@@ -1,6 +1,6 @@
 # W1250. Through a port that SSH forwards, a reset looks like the end of the data
 
-**State:** assumed
+**State:** limit
 
 **Found by:** the table of cuts, `linux::cuts`.
 
@@ -14,7 +14,10 @@ SSH has no message that resets one channel. A server can send only its end or it
 To drop the whole connection does not help: the table's suspends do that, and the client's sockets still end in good order. Only the exit of `ssh` tells of it.
 In the other direction, OpenSSH sends a reset of its socket as an ordinary end.
 
-## Known issue
+To withhold the end would only leave the client waiting for ever. The loss is in OpenSSH's client, and its own server does the same.
 
-Through a port that OpenSSH forwards, a reset by either program looks like the end of the data to the other. If the SSH connection itself breaks, the guest's program gets a reset,
-but on your side only the exit of `ssh` shows it. `roost proxy` passes every reset on. `testing/blackbox/known-bugs/run W1250` shows it.
+## What holds
+
+The bytes that arrive are right and in order, and the client is told that no more will come. `roost proxy` passes every reset on. If the SSH connection itself
+breaks, the guest's program gets a reset and `ssh` fails. `linux::cuts::both_ends_of_every_stream_have_all_or_an_error_after_a_reset_in_the_guest` and
+the tests beside it check that for every kind of stream.

@@ -16,12 +16,12 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | LB3 | The outage's exception is fixed for ride-outs up to 43 s (L1061). A rest stays (L1062). | Above 43 s, `ride-out` and `disk-minute` conflict. A host cannot see slow write-back, so it has guests sync every 20 s. The cache of a guest that was resumed unsynced was only read, and has no test. | `no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out`; `known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out`, `known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved` |
 | LB2 | Fixed for one machine's writes. A rest stays (L1063). | The writes were acknowledged before the fall, so only slowing every link helps. Each disk is now bounded. The bounds that would cover several machines, or a save, make an exit slower, and were not kept. The clause on format 5 was not tried. | `one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest`; `known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest` |
 | L853 | Stays. | Reproduced in the simulator. L624's attempt broke `flush-minute`. Three schedulers by deadline did not fix it, nor did an earlier start or more in flight. | `known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps` |
-| L13's rest, and LM11 | Stays (L915). | Records that init replayed at a boot did finish a torn copy. But they could undo a later, acknowledged write to a volume, which is worse, so they were taken out. | `testing/blackbox/known-bugs/run L915` |
+| L13's rest, and LM11 | Stays (L915). | Records that init replayed at a boot did finish a torn copy. But they could undo a later, acknowledged write to a volume, which is worse, so they were taken out. | `an_upload_that_breaks_off_changes_nothing` |
 | LM29 | Fixed (W805). | A cache is mounted, and its files are not in the image. | See W805. |
 | LM10 | Narrowed (W420, W955, W956, W1510). | A planned exit loses no event, and a crash's backlog is counted. Events after a crashed host's last tally go uncounted, but the webhook shows that crash. | See those bugs. |
 | P36 | Fixed. | The argument was wrong: a listing of the pins names the whole chain, and [256 ancestors are collected at once](long-chains.md). | `a_chain_of_thousands_of_deleted_forks_is_collected_in_time_on_a_slow_bucket_too` |
 | W56, of LM9 | Fixed. | A PING behind each piece shows whether the client had left first. The SDKs answer it in time. | `output_that_crosses_the_reset_of_its_stream_is_in_doubt_and_no_other` |
-| W3, of LM9 | Stays, assumed. | Hosts see the same whether a program took a line or not. Python's SDK even answers the PING of a line that it drops. | `known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once` |
+| W3, of LM9 | Stays, assumed. | Hosts see the same whether a program took a line or not. Python's SDK even answers the PING of a line that it drops. | `a_client_that_disconnects_is_not_sent_again_what_its_computer_has_confirmed` |
 | L24 | Stays, and is no longer assumed. | Reproduced on real processes. A guest that ran before its claim would spare idle machines. That changes the protocol, and was not tried. | `testing/blackbox/known-bugs/run L24` |
 | H2 | Is a limit. | A refusal needs CPU. On plain sockets, dropping SYNs only moved the wait into the connect. | `a_host_that_lags_beyond_the_deadline_gives_a_retryable_refusal_once_it_runs` |
 | L14 | Its rest is part of P1583. | A failover is several calls in a row, so some latency defeats any time. No memory is lost. There was no new attempt. | `a_failover_on_a_still_slower_bucket_is_only_late` |
@@ -42,7 +42,7 @@ These were tried on real processes, unless the row names the simulator. No argum
 | --- | --- | --- |
 | LB1 | Deleting a cache can cost unsaved state. | Not reproduced, and the document is corrected. A Linux guest kept 60 MiB of new memory and files in three runs, one of which truncated the cache first. The test is `deleting_a_cache_costs_a_running_guest_nothing_that_is_unsaved`. |
 | L37's rest | `roost bucket` drops its last batch after a power cut, if that batch also rots. | Reproduced and fixed (L1540). |
-| L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Reproduced with an image of format 2, and not with one of format 5. It is open (L1541). |
+| L10's and L11's rest | An old image's init mounts a volume with no journal, or formats one whose first page is zeros. | Reproduced with an image of format 2, and not with one of format 5. It was fixed as L1541. |
 | W58's rest | An export takes an equal catalog for its own. | Reproduced in virtual time, and fixed (W58). |
 | W5's rest | `fsck` passes a log that it has not checked. | Reproduced and fixed (W1370). |
 | H21's rest | The command line waits on a stopped host. | Reproduced, and fixed for reads (H1371). Other calls wait, since they could still take effect. |

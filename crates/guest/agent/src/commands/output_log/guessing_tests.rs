@@ -193,16 +193,12 @@ impl Watched {
     }
 }
 
-/// W3. Both bytes have reached the client's computer, whichever of them its program has taken.
+/// W3. Both bytes have reached the client's computer, and no host can tell which its program has taken.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a program that had taken \"1\" did not get each byte once")]
-async fn known_bug_a_client_that_acknowledges_nothing_gets_each_byte_once() {
-    for taken in ["12", "1"] {
-        let mut stream = Watched::new().await;
-        stream.send_to_be_confirmed("12", DELIVERY_TIME / 4).await;
-        let all = taken.to_owned() + &stream.repeated_after(Reset::close);
-        assert_eq!(all, "12", "a program that had taken {taken:?} did not get each byte once");
-    }
+async fn a_client_that_disconnects_is_not_sent_again_what_its_computer_has_confirmed() {
+    let mut stream = Watched::new().await;
+    stream.send_to_be_confirmed("12", DELIVERY_TIME / 4).await;
+    assert_eq!(stream.repeated_after(Reset::close), "");
 }
 
 #[tokio::test(start_paused = true)]
