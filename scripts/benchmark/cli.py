@@ -40,6 +40,8 @@ LOADS = {
     "sleeps": Load(wakes.sleeps),
     "creates": Load(wakes.creates),
     "density": Load(wakes.density),
+    "neighbours": Load(wakes.neighbours, host_cores=4),
+    "wipe": Load(probes.wipe, 3, is_linux=False),
     "throttle": Load(probes.throttle, is_linux=False),
     "flood": Load(probes.flood, is_linux=False, host_cores=1),
 }
@@ -52,8 +54,8 @@ def positive(text: str) -> int:
 
 
 def arguments() -> argparse.Namespace:
-    lines = ["loads:", *(f"  {name:10}{it.run.__doc__}" for name, it in LOADS.items())]
-    lines += ["", "faults:", *(f"  {name:10}{it.__doc__}" for name, it in peak.FAULTS.items())]
+    lines = ["loads:", *(f"  {name:12}{it.run.__doc__}" for name, it in LOADS.items())]
+    lines += ["", "faults:", *(f"  {name:12}{it.__doc__}" for name, it in peak.FAULTS.items())]
     formatter = argparse.RawDescriptionHelpFormatter
     parser = argparse.ArgumentParser("scripts/bench", None, __doc__, "\n".join(lines), formatter_class=formatter)
     add = parser.add_argument

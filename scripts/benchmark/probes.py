@@ -1,4 +1,4 @@
-"""Loads of probes on one host, with a bucket that throttles or with more creates than the host can make."""
+"""Loads of probes: a bucket that throttles, more creates than a host can make, and hosts that return empty."""
 
 import asyncio
 import itertools
@@ -11,7 +11,7 @@ from typing import Any
 from testing.blackbox import rig
 
 from .client import Request, now
-from .fleet import Site, each
+from .fleet import SET_UP_S, Site, each
 from .machine import sha256
 from .record import Call, goodput, unserved, waits
 from .report import P99_SAMPLES
@@ -151,3 +151,29 @@ async def flood(site: Site) -> None:
     listed = {it["name"] for it in await site.listing()}
     wrong = (it for it in made if not it.doubts and it.is_served != (it.machine in listed))
     site.report.faults += [f"the list of machines disagrees with the {it.status} for {it.machine}" for it in wrong]
+
+
+async def wipe(site: Site) -> None:
+    """Among --machines sleeping probes (20,000), one of three hosts returns empty, and then all do at once."""
+    await site.start(site.hosts, SLOTS)
+    names = [f"m{it}" for it in range(site.args.machines or 20_000)]
+    await each(lambda it: site.client.api("POST", "machines", name=it), names, AT_ONCE * len(site.hosts))
+
+    async def until_whole() -> None:
+        async with asyncio.timeout(SET_UP_S):
+            while any(site.fleet.call("GET", "/v1/replica", via=it).json["machines"] != len(names) for it in site.hosts):
+                await asyncio.sleep(0.1)
+
+    await until_whole()
+    for what, hosts in ("one host returns empty", [0]), ("all hosts return empty", list(site.hosts)):
+        for host in hosts:
+            site.client.shun(host, cut=True)
+            site.fleet.kill(host, power_cut=True)
+        began = now()
+        await site.start(hosts, SLOTS)
+        site.report.begin(what)
+        site.report.add("ready", now() - began, "s", 1, main=True)
+        await until_whole()
+        site.report.add("whole replicas", now() - began, "s", 1, main=True)
+        calls = await each(lambda it: read(site, it, f"memory/{FIRST_PAGE}", 1), random.sample(names, min(200, len(names))), 8)
+        site.report.spread("a first request", waits(calls), main=(50, 90))

@@ -20,6 +20,12 @@ CYCLE_REQUESTS, GAP_S = 10, 0.1
 # So many machines are timed where they have to go one at a time.
 SAMPLED = 16
 AGENT_KINDS = ("read", "edit", "command", "tool")
+# What a noisy neighbour does again and again, on each of its processors.
+NEIGHBOURS = {
+    "spins": ":",
+    "disk": "dd if=/dev/urandom of=/var/tmp/$it bs=1M count=8 oflag=direct conv=notrunc",
+    "memory": "dd if=/dev/urandom of=/dev/shm/$it bs=1M count=$((400 / $(nproc))) conv=notrunc",
+}
 
 T = TypeVar("T")
 
@@ -300,3 +306,31 @@ async def density(site: Site) -> None:
     site.report.add("hot among them", ratio(100 * sum(it.wake == "hot" for it in woken), len(woken)), "%", len(woken), True)
     site.report.spread("a guest", site.guests_mib(len(machines)), "MiB", main=(50,))
     site.report.add("the host's own memory", site.metric("process_resident_memory_bytes") / 2**20, "MiB", 1, main=True)
+
+
+async def neighbours(site: Site) -> None:
+    """A machine that is awake and one that is paused, alone and beside a neighbour that takes all it can."""
+    site.args.machines = 2
+    (awake, paused), found = await on_one_host(site, ["request"]), dict[str, list[Call]]()
+    await awake.api("PATCH", idle_timeout_ms=0)
+    await paused.api("PATCH", idle_timeout_ms=100)
+
+    async def ask(machine: Machine) -> None:
+        await (site.until_asleep(machine) if machine is paused else asyncio.sleep(0.01))
+        await machine.call("request")
+
+    for name, script in ({"none": ""} | NEIGHBOURS).items():
+        if script:
+            noisy, cpus = Machine(site.client, name, 0), min(32, 4 * site.cores)
+            await site.client.api("POST", "machines", name=name, image="base", idle_timeout_ms=0, cpus=cpus)
+            await site.client.insist(noisy.shell(f"for it in $(seq {cpus}); do while :; do {script}; done &>/dev/null & done"))
+        began = now()
+        await repeat(ask, [awake, paused], site.args.seconds or 90)
+        site.report.begin(f"neighbour: {name}")
+        for what, machine in ("awake", awake), ("woken", paused):
+            calls = [it for it in between(site.client.calls, began, now()) if it.machine == machine.name]
+            usual = found.setdefault(what, calls)
+            site.report.spread(what, waits(calls), main=(50, 99))
+            site.report.compare(f"{what} over the usual", waits(calls), waits(usual), 99 if machine is awake else 50)
+        if script:
+            await noisy.api("DELETE", "?force=true")
