@@ -72,8 +72,8 @@ class Peak:
             await asyncio.sleep(STEP_S)
             busy = statistics.mean(self.site.busy(now() - STEP_S + 1, now()))
             print(f"{self.rate:.0f} calls a second keep the hosts' cores {busy:.0f}% busy", flush=True)
-            # A higher rate has a smaller share of wakes, so the first steps are enlarged. The last are damped, for noise.
-            self.rate *= min(2, self.args.cpu / max(busy, 1)) ** (1.3 if step < STEPS - 2 else 0.7)
+            # The last steps are damped, since by then they follow mostly noise.
+            self.rate *= min(2, self.args.cpu / max(busy, 1)) ** (1 if step < STEPS - 2 else 0.7)
 
     async def usual(self) -> None:
         """Measures with no fault, for long enough to have a p99."""
