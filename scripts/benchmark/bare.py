@@ -13,8 +13,8 @@ from typing import Any
 
 from testing.blackbox import rig
 
-from .client import exchange, now
-from .fleet import IMAGE_ROOT, SET_UP_S, Site
+from .client import SET_UP_S, exchange, now
+from .fleet import IMAGE_ROOT, Site
 from .machine import SERVERS, Heap
 from .record import Call
 

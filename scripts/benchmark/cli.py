@@ -1,6 +1,6 @@
 """Runs a named load on a real fleet, checks every answer, and prints each figure with its number of samples.
 
-It exits with 1 if an answer was wrong, and with 2 if the load could not be set up. It needs root. The bucket is
+It exits with 1 if an answer was wrong, and with 2 if the load was cut short. It needs root. The bucket is
 `roost bucket`, with 25 ms for a read and 50 ms for a write. The hosts get three quarters of the cores that this
 may use, and the number of machines follows from those. Files go in TMPDIR. docs/benchmarks.md explains the figures.
 """
@@ -10,10 +10,12 @@ import asyncio
 import dataclasses
 import gc
 import json
+import math
 import os
 import platform
 import resource
 import sys
+import traceback
 from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
@@ -98,18 +100,21 @@ def main() -> int:
     report, calls = site.report, site.client.calls
     guests = "probes" if not load.is_linux else "Linux guests under KVM" if args.accel == "kvm" else "emulated Linux guests"
     report.say(f"{args.load}: {guests}, on Linux {platform.release()}; hosts x cores: {load.hosts} x {site.cores_each}.")
+    is_whole = False
     with site.fleet:
         try:
             asyncio.run(load.run(site))
-        except BaseException:
-            print("", " ".join(report.about), report.summary(), "The run was cut short, and not judged.", sep="\n", flush=True)
-            raise
-        finally:
-            if args.record:
-                args.record.write_text("".join(f"{json.dumps(dataclasses.asdict(it))}\n" for it in calls))
+            is_whole = True
+        except (Exception, KeyboardInterrupt):
+            traceback.print_exc()
+            report.say("The run was cut short.")
+    for call in calls:
+        call.doubts += call.ended == math.inf
+    if args.record:
+        args.record.write_text("".join(f"{json.dumps(dataclasses.asdict(it))}\n" for it in calls))
     report.faults += wrong_answers(calls, site.crashes)
     if args.json:
         args.json.write_text(json.dumps(report.as_json() | {"command": sys.argv[1:]}, indent=1))
     verdict = f"{len(report.faults)} things were WRONG" if report.faults else "No answer was wrong"
     print("", *report.faults[:20], " ".join(report.about), report.summary(), f"{verdict} [{len(calls)}].", sep="\n")
-    return int(bool(report.faults))
+    return 1 if report.faults else 0 if is_whole else 2

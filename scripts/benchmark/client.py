@@ -16,6 +16,8 @@ from .record import PATIENCE_S, Call
 Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 # A kept connection is given up well before a host would close it, so that no request meets that close.
 KEPT_S = 4
+# What a step of the set-up may take on a busy computer.
+SET_UP_S = 600
 
 
 def now() -> float:
@@ -121,7 +123,7 @@ class Client:
 
     async def insist(self, request: Request) -> Any:
         """A step that is not timed, and that has to succeed."""
-        call = await self.send(Call("", "", now()), request, patience_s=20 * PATIENCE_S)
+        call = await self.send(Call("", "", now()), request, patience_s=SET_UP_S)
         if not call.is_served:
             raise RuntimeError(f"{request.method} {request.address}{request.path} got {call.status}: {call.answer}")
         return call.answer

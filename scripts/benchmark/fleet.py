@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 from testing.blackbox import rig
 
-from .client import Client, now
+from .client import SET_UP_S, Client, now
 from .machine import PROGRAMS, Machine
 from .report import Report
 
@@ -24,8 +24,6 @@ IMAGE_FLAGS = ("--memory-mib=1024", "--packages=git,nodejs")
 # The file in which a build with those flags leaves its packages.
 IMAGE_ROOT = "bookworm-minimal+git+nodejs.tar"
 IDLE_S = 1
-# What a step of the set-up may take on a busy computer.
-SET_UP_S = 600
 TICK_MS = 1000 / os.sysconf("SC_CLK_TCK")
 
 T = TypeVar("T")
@@ -138,7 +136,12 @@ class Site:
         """Takes a host out of the balancer, and has it hand over its machines and exit."""
         self.client.shun(host, cut=False)
         await asyncio.sleep(0.5)
-        if status := await asyncio.to_thread(self.fleet.terminate, host, SET_UP_S):
+        # A thread that waited for the exit would hold up an interrupted run.
+        self.fleet.processes[host].terminate()
+        async with asyncio.timeout(SET_UP_S):
+            while self.fleet.processes[host].poll() is None:
+                await asyncio.sleep(0.05)
+        if status := self.fleet.terminate(host):
             self.report.faults.append(f"host {host} exited with {status}")
 
     async def wipe(self, host: int, *flags: str, endpoint: str | None = None) -> None:
@@ -200,8 +203,7 @@ class Site:
             for round in range(wakes):
                 await self.until_asleep(machine) if round else None
                 async with places:
-                    for kind in kinds:
-                        await machine.call(kind, patience_s=SET_UP_S)
+                    await machine.warm_up(kinds)
                     if not round:
                         await machine.api("PATCH", idle_timeout_ms=1000 * IDLE_S)
                 await asyncio.sleep(IDLE_S if round < wakes - 1 else 0)

@@ -9,11 +9,11 @@ import json
 import random
 import struct
 import tarfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from .client import Client, Request, now
+from .client import SET_UP_S, Client, Request, now
 from .record import PATIENCE_S, Call
 
 # The servers of the Linux reference load. server.rs, beside that folder, describes their requests.
@@ -176,6 +176,10 @@ class Machine:
                     request = self.shell(f"sha256sum {PROJECT}/{name}")
                     request.parse = lambda body: (text := output_of(body)) and text[:64]
                     yield request
+
+    async def warm_up(self, kinds: Iterable[str]) -> None:
+        for kind in kinds:
+            await self.call(kind, patience_s=SET_UP_S)
 
     async def call(self, kind: str, due: float | None = None, patience_s: float = PATIENCE_S) -> Call:
         """Makes and records a `request` to the server, a file's `read` or `edit`, a `command` or a `tool` call."""

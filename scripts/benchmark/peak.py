@@ -8,19 +8,21 @@ import random
 import statistics
 from collections.abc import Awaitable, Callable
 
-from .client import now
-from .fleet import IDLE_S, SET_UP_S, ZONES, Site
+from .client import SET_UP_S, now
+from .fleet import IDLE_S, ZONES, Site, each
 from .machine import Machine
 from .record import USUAL_SPAN_S, Call, between, goodput, moves, true_wakes, unserved, usual_again, waits
 from .report import P99_SAMPLES, percentile, ratio
 
-HOSTS, MACHINES_PER_CORE, ZIPF = 6, 12, 0.8
+HOSTS, LEAST_MACHINES, MACHINES_PER_CORE, ZIPF = 6, 72, 6, 0.8
 # Four calls in five go to the machine's server. The rest are an agent's.
 MIX = {"request": 8, "command": 1, "edit": 1}
 LEAST_WAKES = 0.2
 # The rate is found in so many steps, each of this length. It may miss its aim by so many points.
 STEPS, STEP_S, CPU_TOLERANCE = 5, 6, 7
 GOODPUT_SPAN_S = 5
+# A lost host's machines are watched until they have a p99, unless that would take longer than this.
+VICTIMS_S = 100
 
 
 @dataclasses.dataclass
@@ -39,7 +41,7 @@ class Peak:
         # A machine has one CPU, so the most popular twenty-fourth are all alike. Otherwise they would set the rate.
         self.weights = [max(rank, len(machines) / 24) ** -ZIPF for rank in range(1, len(machines) + 1)]
         self.usual_ms: float | None = None
-        self.bar_ms = 0.0
+        self.bar_ms, self.idle_s = 0.0, float(IDLE_S)
 
     async def rank(self) -> None:
         """Deals out popularity so that the hosts start about equally loaded, or runs would differ by their luck."""
@@ -67,8 +69,16 @@ class Peak:
         await self.offering
         await self.site.client.finish()
 
+    async def fit_timeouts(self) -> None:
+        """A faster fleet gets shorter idle timeouts, so that a quarter of the calls or more stay wakes."""
+        idle_s = min(IDLE_S, len(self.machines) / self.rate)
+        if abs(idle_s / self.idle_s - 1) > 0.05:
+            self.idle_s = idle_s
+            await each(lambda it: it.api("PATCH", idle_timeout_ms=round(1000 * idle_s)), self.machines, 64)
+
     async def find_rate(self) -> None:
         for step in range(STEPS):
+            await self.fit_timeouts()
             await asyncio.sleep(STEP_S)
             busy = statistics.mean(self.site.busy(now() - STEP_S + 1, now()))
             print(f"{self.rate:.0f} calls a second keep the hosts' cores {busy:.0f}% busy", flush=True)
@@ -83,7 +93,7 @@ class Peak:
         calls = between(self.calls, began, ended)
         while any(it.ended > now() for it in calls):
             await asyncio.sleep(0.1)
-        wakes, busy = between(true_wakes(self.calls, IDLE_S), began, ended), self.site.busy(began, ended)
+        wakes, busy = between(true_wakes(self.calls, self.idle_s), began, ended), self.site.busy(began, ended)
         report, count = self.report, len(calls)
         report.begin("no fault")
         report.add("rate", count / (ended - began), "/s", count, main=True)
@@ -91,6 +101,7 @@ class Peak:
         report.add("busiest host", max(busy), "%", count)
         report.add("idlest host", min(busy), "%", count)
         report.add("wakes", 100 * len(wakes) / count, "%", count, main=True)
+        report.add("idle timeout", 1000 * self.idle_s, "ms", len(self.machines))
         report.add("hot among the wakes", ratio(100 * sum(it.wake == "hot" for it in wakes), len(wakes)), "%", len(wakes))
         report.add("unserved", unserved(calls), "", count, main=True)
         report.spread("", waits(calls), main=(50, 99))
@@ -155,6 +166,11 @@ class Peak:
             if now() > start + least_s and (taken is not None or now() > start + most_s + USUAL_SPAN_S):
                 return taken
 
+    def seconds_for_p99(self, victims: set[str]) -> float:
+        share = sum(weight for it, weight in zip(self.machines, self.weights, strict=True) if it.name in victims)
+        seconds = ratio(1.1 * P99_SAMPLES * sum(self.weights), self.rate * share) or 0
+        return float(max(self.args.after_s, seconds if seconds < VICTIMS_S else 0))
+
     async def through(self, name: str) -> list[int]:
         """Measures one fault, and gives the hosts that it left down."""
         sightings = set[tuple[str, int, str]]()
@@ -170,7 +186,8 @@ class Peak:
         began, before = now(), self.site.used()
         aftermath = await FAULTS[name](self)
         over = now() if aftermath.has_length else began
-        taken = await self.watch(over, self.args.after_s + 1, self.args.longest_s)
+        victims_s = self.seconds_for_p99(aftermath.victims or set())
+        taken = await self.watch(over, victims_s + 1, self.args.longest_s)
         watched, read = now(), (self.site.used() - before)["bytes_out"]
         await self.pause()
         sighting.cancel()
@@ -184,7 +201,8 @@ class Peak:
         report.add("slowest", max(waits(calls)), "ms", len(calls))
         if aftermath.victims is not None:
             others = waits(it for it in calls if it.machine not in aftermath.victims)
-            report.spread("victims", waits(it for it in calls if it.machine in aftermath.victims), main=(99,))
+            victims = waits(it for it in between(seen, began, began + victims_s) if it.machine in aftermath.victims)
+            report.spread("victims", victims, main=(99,))
             report.spread("others", others, main=(99,))
             report.add("others p99 over the usual", ratio(percentile(others, 99), self.usual_ms), "x", len(others))
         else:
@@ -215,19 +233,20 @@ class Peak:
                 await asyncio.to_thread(self.site.fleet.kill, host, power_cut=True)
         await self.site.start(lost_hosts)
         # A guest answers these only after what it had been given. They also undo the cost of a move's new emulator.
-        await self.site.exercise(self.machines, MIX, wakes=1)
+        await each(lambda it: it.warm_up(MIX), self.machines, 2 * self.site.cores)
         await self.rank()
         self.resume()
-        if await self.watch(now(), USUAL_SPAN_S, self.args.longest_s) is None:
+        if await self.watch(now(), USUAL_SPAN_S, self.args.after_s) is None:
             self.report.say(f"The fleet was not usual again before the fault that followed `{self.report.section}`.")
 
 
+# Those that move fewer machines come first, since they leave the fleet more as they found it.
 FAULTS: dict[str, Callable[[Peak], Awaitable[Aftermath]]] = {
-    "roll": Peak.roll,
+    "surge": Peak.overload,
+    "outage": Peak.outage,
     "kill": Peak.kill,
     "zone": Peak.zone,
-    "outage": Peak.outage,
-    "surge": Peak.overload,
+    "roll": Peak.roll,
 }
 
 
@@ -235,13 +254,14 @@ async def peak(site: Site) -> None:
     """Linux machines on six hosts in three zones, at 60% CPU, with no fault and then with each of --faults."""
     args = site.args
     await site.start(site.hosts)
-    machines = await site.forks(args.machines or MACHINES_PER_CORE * site.cores)
+    machines = await site.forks(args.machines or max(LEAST_MACHINES, MACHINES_PER_CORE * site.cores))
     site.report.say(f"{len(machines)} forks of {args.parents} parents, with heaps of {args.heap_mb} MB.")
     await site.exercise(machines, MIX, wakes=5)
     print(f"Set up in {now():.0f} s", flush=True)
     load = Peak(site, machines)
     await load.rank()
     load.rate = args.rate or load.rate
+    await load.fit_timeouts()
     load.resume()
     await (asyncio.sleep(STEP_S) if args.rate else load.find_rate())
     await load.usual()

@@ -10,8 +10,8 @@ from typing import Any
 
 from testing.blackbox import rig
 
-from .client import Request, now
-from .fleet import SET_UP_S, Site, each
+from .client import SET_UP_S, Request, now
+from .fleet import Site, each
 from .machine import sha256
 from .record import Call, goodput, unserved, waits
 from .report import P99_SAMPLES
