@@ -35,8 +35,8 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 
 | Entry | What it records |
 | --- | --- |
-| [Recorded benchmarks](runs/benchmarks/README.md) | The data from which the page of benchmarks is made. |
-| [The version with format 6](runs/format-6-in-turn.md) | Every run behind that page, in turn with `90e4309c` and `ea8e327`. |
+| [Recorded benchmarks](runs/benchmarks/README.md) | The data from which the page of benchmarks is made, and how the peak load was chosen. |
+| [The version with format 6](runs/format-6-in-turn.md) | Every run behind that page before it had the peak load, in turn with `90e4309c` and `ea8e327`. |
 | [Figures of earlier builds](runs/earlier-figures.md) | What that page held before. |
 | [The baseline](runs/baseline.md) | The first version that ran the reference load, `ea8e327`. Data files and plots label it "baseline". |
 | [Performance](runs/performance.md) | Wakes, failovers and overload with test guests, over several builds. |
