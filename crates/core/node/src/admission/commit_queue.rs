@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use roost_store::{Limiter, Work};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Env, Instant};
+use tokio::sync::Notify;
 
 use crate::tuning::admission::{
     BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
@@ -46,6 +47,8 @@ struct HostCounts {
 pub(crate) struct CommitQueue {
     host: HostCommits,
     machine: Arc<Mutex<MachineCounts>>,
+    /// Notified when a commit with pages has ended.
+    has_ended: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -102,7 +105,7 @@ pub(crate) struct UploadPermit(Option<tokio::sync::OwnedMutexGuard<Option<Upload
 
 impl CommitQueue {
     pub fn new(host: HostCommits) -> Self {
-        Self { host, machine: Arc::default() }
+        Self { host, machine: Arc::default(), has_ended: Arc::default() }
     }
 
     /// Counts a commit. It has `bytes` if it saves pages, and `is_sleep` if its guest has ended.
@@ -188,6 +191,17 @@ impl CommitQueue {
         machine.with_pages > machine.sleeps
     }
 
+    /// Completes once no such commit is waiting.
+    pub async fn urgent_pages_landed(&self) {
+        loop {
+            let has_ended = self.has_ended.notified();
+            if !self.has_urgent_pages() {
+                return;
+            }
+            has_ended.await;
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.machine.lock().commits == 0
     }
@@ -223,6 +237,9 @@ impl Drop for QueuedCommit {
         machine.sleeps -= usize::from(self.is_sleep);
         let rest = machine.bytes - bytes;
         machine.set_bytes(rest, &mut host);
+        if self.bytes.is_some() {
+            self.queue.has_ended.notify_waiters();
+        }
     }
 }
 

@@ -1,16 +1,25 @@
 //! Uploading a running guest's memory before it moves, so that it is stopped only for the rest.
 //!
 //! The task that wants the move waits here. The owner does the copying in its ticks
-//! (`owner/copy_ahead.rs`), and so serves requests and commands meanwhile.
+//! (`owner/staging.rs`), and so serves requests and commands meanwhile.
 
 use std::sync::Arc;
 
-use roost_types::Name;
+use parking_lot::Mutex;
 use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Instant, Name};
+use tokio_util::sync::CancellationToken;
 
-use super::copy_rounds::CopyAhead;
 use super::table::Machines;
-use crate::tuning::uploads::{MIN_LAST_COPY_PAGES, QUICK_ROUND, REVIEW_INTERVAL};
+use crate::tuning::uploads::{MIN_LAST_COPY_PAGES, QUICK_ROUND};
+
+/// One move's copying. The owner goes on with it for as long as this is kept, and is not done.
+#[derive(Default)]
+pub(super) struct CopyAhead {
+    /// When the last round was queued.
+    pub queued_at: Mutex<Instant>,
+    pub done: CancellationToken,
+}
 
 impl Machines {
     /// Returns once a running machine has little left to upload, or its uploads have stalled. Keep what
@@ -21,18 +30,17 @@ impl Machines {
         *status.copy_ahead.lock() = Arc::downgrade(&copy);
         status.updated.notify_one();
         let began = self.env.now();
-        let is_moving = || {
-            let queued_at = copy.rounds.lock().last.map(|(at, _)| at);
-            let moved_at = status.progress.moved_at().max(queued_at.unwrap_or_default());
+        loop {
+            let moved_at = status.progress.moved_at().max(*copy.queued_at.lock());
             // An owner that has not even begun is busy with something else.
-            self.env.now()
-                < if moved_at >= began { moved_at + REQUEST_DEADLINE } else { began + QUICK_ROUND }
-        };
-        while self.env.timeout(REVIEW_INTERVAL, copy.done.cancelled()).await.is_err()
-            && status.get().gate.is_some()
-            && is_moving()
-        {}
-        Some(mover)
+            let until =
+                if moved_at >= began { moved_at + REQUEST_DEADLINE } else { began + QUICK_ROUND };
+            if self.env.now() >= until
+                || self.env.timeout_at(until, copy.done.cancelled()).await.is_ok()
+            {
+                return Some(mover);
+            }
+        }
     }
 
     /// How much a guest may have left when it is stopped. Those that move together share what the link

@@ -15,7 +15,6 @@ mod actor;
 mod awake_caps;
 mod context;
 mod copy_ahead;
-mod copy_rounds;
 mod create;
 mod disks;
 mod dispatch;

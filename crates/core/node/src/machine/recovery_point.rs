@@ -333,6 +333,18 @@ impl RecoveryPoint {
             || !has_memory_to_keep && state.has_files_to_flush(FLUSH_URGENT_AFTER, now)
     }
 
+    /// When the root disk next gets late, or memory urgent.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        let (state, now) = (self.state.lock(), self.env.now());
+        let deadlines = [
+            state.saved_writes().after(FLUSH_LATE_AFTER),
+            state.saved_files().after(FLUSH_URGENT_AFTER),
+            state.ageing_memory().and(state.run.get()).map(|began| *began + FLUSH_URGENT_AFTER),
+            state.ageing_memory().and_then(|it| it.after(EXPIRE_MEMORY_AFTER)),
+        ];
+        deadlines.into_iter().flatten().filter(|at| *at > now).min()
+    }
+
     /// Whether a guest runs whose memory has to be committed if it is to go on answering.
     pub fn is_memory_ageing(&self) -> bool {
         self.state.lock().ageing_memory().is_some()

@@ -8,7 +8,7 @@ use roost_fence::record::{Machine, Record};
 use roost_types::{Epoch, EventKind, IncarnationId, Instant, Life, LogName, Name};
 use tokio::sync::Notify;
 
-use super::copy_rounds::CopyAhead;
+use super::copy_ahead::CopyAhead;
 use super::disks::Volume;
 use super::gate::RequestGate;
 use super::last_rules::LastRules;

@@ -86,6 +86,7 @@ impl Owner<'_> {
             () = self.context.status.lease_is_at_risk.notified() => return Event::LeaseAtRisk,
             () = async {}, if is_late => return Event::Tick { was_uploading: false },
             () = self.env.sleep_until(run.tick_at) => {}
+            () = self.context.status.commits.urgent_pages_landed(), if run.awaits_commit => {}
         }
         // A guest that writes faster than the bucket takes it has a flush due whenever a commit
         // lands, and that would use up the room that a save is waiting for.

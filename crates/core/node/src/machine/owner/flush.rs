@@ -12,35 +12,51 @@ use std::ops::ControlFlow::Continue;
 
 use roost_driver::GuestError;
 use roost_types::Instant;
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
 
 use super::capture::{Save, Uncaptured};
+use super::stager::Goal;
 use super::{Guest, Owner, Run, Step, machine_of};
 use crate::calls::{Report, RouteError};
 use crate::machine::disks::FrozenDisk;
 use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{
-    FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, FLUSH_URGENT_AFTER, MAX_TICK_INTERVAL,
-    MAX_URGENT_FLUSH_PAGES, MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
+    FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, FLUSH_URGENT_AFTER, MAX_URGENT_FLUSH_PAGES,
+    MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
 };
 
 impl Owner<'_> {
     /// Takes the next step of a periodic flush, if one is due.
     pub(super) async fn flush_if_due(&mut self, was_uploading: bool) -> Step {
         self.copy_ahead_of_move().await?;
-        self.settle();
         let is_uploading = was_uploading || self.context.status.commits.has_urgent_pages();
         let flushed = self.flush_step(is_uploading).await;
-        self.end_save(flushed).await?;
-        let is_pressing = self.is_memory_urgent() || !self.recovery().is_recent();
-        if let (Guest::Running(run), true) = (&mut self.guest, is_pressing) {
-            run.tick_by(self.env.now() + MAX_TICK_INTERVAL / 32);
-        }
+        let was_due = !matches!(flushed, Ok(false));
+        self.end_save(flushed.map(drop)).await?;
+        self.plan_next_step(was_due);
         Continue(())
     }
 
-    async fn flush_step(&mut self, is_uploading: bool) -> Result<(), Uncaptured> {
+    /// Has a tick come as soon as a flush that `is_due` can go on, or gets more pressing.
+    fn plan_next_step(&mut self, is_due: bool) {
+        let (recovery, retry_at) = (self.recovery().clone(), self.env.now() + RETRY_INTERVAL);
+        let is_pressing = self.is_memory_urgent() || !recovery.is_recent();
+        let Guest::Running(run) = &mut self.guest else { return };
+        recovery.next_deadline().into_iter().for_each(|at| run.tick_by(at));
+        if !(is_due || is_pressing) {
+            return;
+        }
+        if self.context.status.commits.has_urgent_pages() {
+            run.awaits_commit = true;
+        } else {
+            // Nothing announces the end of a guest's read, or of a backlog of the host's.
+            run.tick_by(if is_pressing { retry_at } else { retry_at.max(run.flushes.step_at()) });
+        }
+    }
+
+    /// Returns whether a flush was due.
+    async fn flush_step(&mut self, is_uploading: bool) -> Result<bool, Uncaptured> {
         let (now, recovery) = (self.env.now(), self.recovery().clone());
         // The sleep that saves unparked memory may still be on its way.
         if !self.context.status.commits.has_sleeps() && !self.has_saved_memory() {
@@ -52,7 +68,7 @@ impl Owner<'_> {
         let is_uploading = is_uploading || self.context.status.commits.has_urgent_pages();
         let save = self.new_save(SaveFor::Flush, now + REQUEST_DEADLINE);
         let (save, is_urgent) = (save.filter(|_| self.can_flush_memory()), self.is_memory_urgent());
-        let Guest::Running(run) = &mut self.guest else { return Ok(()) };
+        let Guest::Running(run) = &mut self.guest else { return Ok(false) };
         let is_volume_quiet = run.flushes.is_volume_quiet(now, self.spaces.volume_writes());
         let is_urgent = is_urgent && run.flushes.may_hurry(now);
         let save = save.filter(|_| is_volume_quiet && (is_urgent || !run.flushes.is_resting(now)));
@@ -60,19 +76,17 @@ impl Owner<'_> {
             recovery.run_time() >= recovery.memory_interval() || run.flushes.is_staging();
         let is_disk_late = recovery.is_disk_late();
         if !(is_disk_late || recovery.is_disk_due() || save.is_some() && is_memory_due) {
-            return Ok(());
+            return Ok(false);
         }
-        // If the bucket delays one step, the next may be overdue as soon as that one lands.
-        run.tick_by(now + MAX_TICK_INTERVAL / 32);
-        let may_step = is_urgent || run.flushes.may_step(now);
+        let may_step = is_urgent || now >= run.flushes.step_at();
         let must_go_alone = is_disk_late || save.is_none() && !is_uploading;
         let has_gone_alone = must_go_alone && self.flush_disk();
         if has_gone_alone || is_uploading {
-            return Ok(());
+            return Ok(true);
         }
         // A guest cannot pause while it waits for a page, which the bucket may be slow to give.
         let Some(save) = save.filter(|_| may_step && !self.spaces.is_being_read()) else {
-            return Ok(());
+            return Ok(true);
         };
         self.sync_briefly().await?;
         let max_pages = if is_urgent { MAX_URGENT_FLUSH_PAGES } else { MEMORY_STEP_PAGES };
@@ -81,7 +95,7 @@ impl Owner<'_> {
             self.run().flushes.note_too_much();
         }
         self.log_writer.submit(contents, Edit::None, None);
-        Ok(())
+        Ok(true)
     }
 
     /// Flushes a guest whose answers and traffic wait for that since its resume. Either its memory was saved
@@ -91,7 +105,7 @@ impl Owner<'_> {
         self.sync_briefly().await?;
         let has_files = recovery.is_unknown() && recovery.synced_at().is_some();
         let (now, Guest::Running(run)) = (self.env.now(), &self.guest) else { return Ok(()) };
-        let may_capture = run.flushes.may_step(now) && (has_files || recovery.could_repeat());
+        let may_capture = now >= run.flushes.step_at() && (has_files || recovery.could_repeat());
         // A reply has it uploaded as what a client waits for.
         let awaited = || Some(tokio::sync::oneshot::channel().0);
         let save = self.new_save(SaveFor::Flush, now + REQUEST_DEADLINE);
@@ -201,40 +215,36 @@ impl Owner<'_> {
     /// Captures the guest and lets it run on. But if it has changed over `max_pages` of memory, this
     /// only returns that many to be staged.
     async fn flush_memory(&mut self, save: Save, max_pages: usize) -> Result<Contents, Uncaptured> {
-        let (env, memory) = (self.env.clone(), self.spaces.memory.clone());
         let max_pages = max_pages.min(self.context.machines.pages_that_fit());
-        let outcome = match self.copy_ahead(&save, max_pages).await {
-            Ok(true) => {
+        let (goal, memory) = (Goal::Pause(max_pages), self.spaces.memory.clone());
+        let mut stager = self.run().flushes.stager.take().unwrap_or_default();
+        let copying = async {
+            // A guest cannot be stopped until its volume is durable.
+            let settled = self.env.timeout(VOLUME_STALLED_AFTER, self.spaces.settle_volume()).await;
+            settled.map_err(GuestError::unavailable)?;
+            stager.round(goal, &*save.gate.guest, &memory, &self.env).await
+        };
+        let phase = Phase::Saving(save.purpose, SaveStep::CopyingAhead);
+        let outcome = match self.step(phase, copying).await {
+            Ok(Ok(Some(round))) => Ok(Contents::Staged(round)),
+            Ok(Ok(None)) => {
                 self.mark_if_busy().await;
                 self.capture_between_requests(save).await
             }
-            Ok(false) => Ok(Contents::Staged(memory.freeze().step(max_pages))),
-            Err(why) => Err(why),
+            Ok(Err(error)) => Err(self.uncaptured(error)),
+            Err(preempted) => Err(preempted.into()),
         };
-        let pages = match &outcome {
-            Ok(Contents::Staged(step)) => step.unsaved_weight(),
-            _ => memory.unsaved_weight(),
-        };
+        let (now, has_outrun) = (self.env.now(), stager.is_outrun(goal, memory.pages()));
         let flushes = &mut self.run().flushes;
+        flushes.stager = Some(stager);
         match &outcome {
-            Ok(Contents::Staged(_)) => flushes.note_staged(env.now(), pages, memory.pages()),
-            Ok(_) => flushes.note_saved(env.now(), pages),
-            Err(_) => flushes.note_failure(env.now()),
+            Ok(Contents::Staged(round)) => {
+                flushes.note_staged(now, round.unsaved_weight(), has_outrun)
+            }
+            Ok(_) => flushes.note_saved(now, memory.unsaved_weight()),
+            Err(_) => flushes.note_failure(now),
         }
         outcome
-    }
-
-    /// Does what can be done while the guest runs, and says whether the rest is little.
-    async fn copy_ahead(&self, save: &Save, max_pages: usize) -> Result<bool, Uncaptured> {
-        let copying = async {
-            // A guest stays paused until its volume is durable.
-            let settled = self.env.timeout(VOLUME_STALLED_AFTER, self.spaces.settle_volume()).await;
-            settled.map_err(GuestError::unavailable)?;
-            let room = max_pages.saturating_sub(self.spaces.memory.unsaved_weight());
-            save.gate.guest.copy_ahead(room).await
-        };
-        let copied = self.step(Phase::Saving(save.purpose, SaveStep::CopyingAhead), copying).await;
-        copied?.map_err(|error| self.uncaptured(error))
     }
 
     /// A request that is part of the saved memory would be served again after a crash. So those

@@ -5,6 +5,7 @@ use std::time::Duration;
 use roost_types::Instant;
 use roost_types::tuning::PROMISED_DISK_AGE;
 
+use super::stager::Stager;
 use crate::tuning::machine::{
     FLUSHED_PAGES_PER_S, MAX_TICK_INTERVAL, MAX_URGENT_FLUSH_PAGES, VOLUME_QUIET_FOR,
 };
@@ -16,8 +17,8 @@ const BURST: Duration =
 pub(super) struct FlushSchedule {
     /// When the rate limit will have its whole burst again.
     refilled_at: Instant,
-    /// How many pages have been staged since the last capture or rest.
-    staged_pages: u64,
+    /// What has been staged since the last capture or rest.
+    pub stager: Option<Box<Stager>>,
     /// Until then the root disk does not wait for the memory.
     rest_until: Instant,
     /// The volume's count of writes, and from when it counts as quiet if that stays the same.
@@ -32,7 +33,7 @@ impl FlushSchedule {
     pub fn new(now: Instant, volume_writes: u64) -> Self {
         Self {
             refilled_at: now,
-            staged_pages: 0,
+            stager: None,
             rest_until: now,
             volume: (volume_writes, now),
             retry_at: now,
@@ -42,7 +43,7 @@ impl FlushSchedule {
 
     /// Whether a flush has begun to stage memory, and has yet to capture it.
     pub fn is_staging(&self) -> bool {
-        self.staged_pages > 0
+        self.stager.as_ref().is_some_and(|it| it.has_begun())
     }
 
     /// Whether a flush that is urgent may try for a whole capture, whatever the rate limit says.
@@ -58,9 +59,9 @@ impl FlushSchedule {
         now < self.rest_until
     }
 
-    /// Whether the rate limit allows another entry.
-    pub fn may_step(&self, now: Instant) -> bool {
-        self.refilled_at <= now + BURST
+    /// When the rate limit allows another entry.
+    pub fn step_at(&self) -> Instant {
+        self.refilled_at - BURST
     }
 
     /// Looks at the volume, which has had this many `writes`, and says whether none is recent.
@@ -73,16 +74,15 @@ impl FlushSchedule {
 
     pub fn note_saved(&mut self, now: Instant, pages: usize) {
         self.spend(now, pages);
-        (self.staged_pages, self.has_too_much) = (0, false);
+        (self.stager, self.has_too_much) = (None, false);
     }
 
-    /// A guest that has had more staged than all its memory changes it faster than it is uploaded.
-    pub fn note_staged(&mut self, now: Instant, pages: usize, memory_pages: u64) {
+    /// A guest that `has_outrun` its staging is left alone for a while.
+    pub fn note_staged(&mut self, now: Instant, pages: usize, has_outrun: bool) {
         self.spend(now, pages);
-        self.staged_pages += pages as u64;
-        if self.staged_pages > memory_pages {
+        if has_outrun {
             metrics::counter!("roost_memory_flushes_outrun_total").increment(1);
-            (self.rest_until, self.staged_pages) = (now + PROMISED_DISK_AGE, 0);
+            (self.rest_until, self.stager) = (now + PROMISED_DISK_AGE, None);
         }
     }
 
@@ -104,16 +104,17 @@ mod tests {
     use crate::tuning::machine::{FLUSH_LATE_AFTER, MEMORY_STEP_PAGES};
 
     /// How many pages are staged in ten minutes for a guest that is never caught up with.
-    fn staged_in_vain(memory_pages: u64) -> u64 {
+    fn staged_in_vain(outruns_at_step: u64) -> u64 {
         let began = Instant::default();
         let (mut schedule, mut staged) = (FlushSchedule::new(began, 0), 0);
         for now in (0..6000).map(|tenth| began + Duration::from_millis(100 * tenth)) {
             if now >= began + FLUSH_LATE_AFTER
                 && !schedule.is_resting(now)
-                && schedule.may_step(now)
+                && now >= schedule.step_at()
             {
-                schedule.note_staged(now, MEMORY_STEP_PAGES, memory_pages);
                 staged += MEMORY_STEP_PAGES as u64;
+                let steps = staged / MEMORY_STEP_PAGES as u64;
+                schedule.note_staged(now, MEMORY_STEP_PAGES, steps.is_multiple_of(outruns_at_step));
             }
         }
         staged
@@ -123,6 +124,6 @@ mod tests {
     fn staging_keeps_to_its_rate_and_rests_once_it_has_been_outrun() {
         let allowed = 600 * u64::from(FLUSHED_PAGES_PER_S);
         assert!((allowed * 9 / 10..=allowed).contains(&staged_in_vain(u64::MAX)));
-        assert!((1..allowed / 2).contains(&staged_in_vain(4 * MEMORY_STEP_PAGES as u64)));
+        assert!((1..allowed / 2).contains(&staged_in_vain(5)));
     }
 }

@@ -6,7 +6,6 @@
 mod adopt;
 mod alarm;
 mod capture;
-mod copy_ahead;
 mod dormancy;
 mod events;
 mod execute;
@@ -17,13 +16,14 @@ mod flush_schedule;
 mod fork_volume;
 mod keep_running;
 mod last_sync;
-mod make_room;
 mod offer;
 mod pause;
 mod periodic_sync;
 mod reasons;
 mod reclaim;
 mod roll_back;
+mod stager;
+mod staging;
 mod supersede;
 mod sync;
 mod sync_progress;
@@ -129,6 +129,8 @@ enum Guest {
 struct Run {
     gate: Arc<RequestGate>,
     tick_at: Instant,
+    /// Whether a tick is due as soon as its queued pages have landed.
+    awaits_commit: bool,
     has_new_memory: bool,
     /// Whether the mark that has the next owner wake it has been queued.
     is_marked: bool,
@@ -137,6 +139,8 @@ struct Run {
     /// When a drain or an exit first tried to save it.
     leaving_since: Option<Instant>,
     flushes: FlushSchedule,
+    /// The rounds that have been staged for a move.
+    move_stager: Option<Box<stager::Stager>>,
     /// What it had done by the last tick, if it sleeps while it waits.
     work: Option<Box<waiting::Work>>,
     /// Set if it was thawed only because its host had no room to keep it paused.
@@ -385,6 +389,7 @@ fn transition(context: &ActorContext, next: Phase, guest: &Guest) {
         was_running
     });
     if was_running != gate.is_some() {
+        context.status.copy_ahead.lock().upgrade().inspect(|it| it.done.cancel());
         context.machines.count_running(gate.is_some());
         context.status.announce(name, &context.machines.host.events);
     }

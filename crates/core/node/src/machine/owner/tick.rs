@@ -21,6 +21,7 @@ impl Owner<'_> {
         self.note_work();
         let (Some(gate), now) = (self.gate().cloned(), self.env.now()) else { return Continue(()) };
         self.run().tick_at = self.timer.next_tick(now, MAX_TICK_INTERVAL);
+        self.run().awaits_commit = false;
         match self.admit_sleep(&gate).await {
             Ok((timeout, _permit)) => self.sleep_for_idleness(timeout).await?,
             Err(Wakeful::Until(at) | Wakeful::For(Reason::Alarm { until: at })) => {

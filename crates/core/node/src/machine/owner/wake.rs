@@ -237,7 +237,9 @@ impl Owner<'_> {
         self.guest = Guest::Running(Run {
             gate: gate.clone(),
             tick_at: if recovery.is_recent() { tick_at } else { gate.opened },
+            awaits_commit: false,
             has_new_memory,
+            move_stager: None,
             is_marked: false,
             job,
             look_for_job_at: gate.opened,
