@@ -44,8 +44,9 @@ Other calls on a machine, such as a wake, a PATCH or a new timeout, get 502 or 5
 save, where some used to wait. A save gets 502 if the link is so narrow that no pack of 1 MiB lands in 9 s,
 and goes on all the same. A call whose steps together need over 9 s is refused.
 
-By reading, a guest's sync whose writes its host is holding back still counts any machine's packs as progress.
-That has not been staged.
+A guest's sync whose writes were held back also counted other machines' packs as progress, and now counts only its own. No late answer could be traced to that. In the simulator,
+on a link of 2 MiB/s that 6 or 20 neighbours filled, a suspend had the same outcome with and without the change, in four schedules each. With its own writes to the bucket swallowed it got 502
+8.4 to 10.2 s after its guest's last whole file, since a log whose write has failed counts no neighbour's packs anyway.
 
 ## A last step undid the client's next call
 

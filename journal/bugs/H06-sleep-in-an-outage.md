@@ -19,14 +19,17 @@ when it stops, so the guest stood still for as long as the volume could not be c
 ## Fix
 
 The sync comes first, with the gate open, and the guest is stopped only once that is done; see
-[L8](L08-saves-lack-files.md). A write to the volume in the few milliseconds between the two can still make
-the stop wait for the bucket.
+[L8](L08-saves-lack-files.md). A write to the volume between the two could still make the stop wait for the bucket.
+So such a write is now committed before the stop, in a wait that can be given up, and that any request interrupts in an idle sleep. The driver
+waits once more when the guest has parked. Only a write that is still on its way to the host after that can hold a stop up.
 
 ## Tests
 
 `syncing::an_idle_guest_stays_awake_and_answers_at_once_while_its_sync_waits_for_the_bucket`, in the
-simulator. Without the fix the machine went to sleep unsynced. The simulator has no stop that waits, so it is
-the reproduction on real processes that shows the refusals. That now holds.
+simulator. Without the fix the machine went to sleep unsynced. The reproduction on real processes holds too.
+
+`a_write_to_the_volume_between_a_sleeps_sync_and_its_stop_holds_no_request_up_in_an_outage` failed without the owner's wait, once the
+simulator's stop waited as QEMU's does. The driver's wait has no test of its own.
 
 ## Cost
 
@@ -35,4 +38,4 @@ Such a machine stays awake until the bucket is back.
 ## Attempts to break it
 
 Separately from the fix, the idle sleep was read for a way to close the gate or stop the guest before the sync is done.
-There is none. The write between the sync and the stop remains, and was not staged.
+There is none. The write between the sync and the stop was fixed later.

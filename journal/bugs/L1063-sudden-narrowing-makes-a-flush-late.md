@@ -1,13 +1,17 @@
 # L1063. A flush is late if a fast link suddenly becomes narrow
 
-**State:** partly fixed
+**State:** limit
 
 **Found by:** a separate review of the limits in the documents.
 
-## Known issue
+## How it shows
 
-If a host's link to the bucket suddenly falls to a small part of its rate, while several machines write to their root disks or one is being saved, a flush can take over a minute, though the link still carries 2 MiB/s. The machine stops answering first, so only work that answered nobody gets older.
-`known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest` shows it for a fall from 500 MiB/s.
+If a host's link to the bucket suddenly falls to a small part of its rate, while several machines write to their root disks or one is being saved, a flush can take over a minute, though the link still carries 2 MiB/s. Five machines showed it in a fall from 500 MiB/s.
+
+## What holds
+
+Nothing that was confirmed is lost, and `flush-minute` excludes such a fall. A machine stops answering before a write is a minute old, so `disk-minute` holds, and it answers again once its flush has landed:
+`no_machine_answers_with_an_old_write_and_all_catch_up_once_a_fast_link_has_become_narrow`.
 
 ## Fix
 

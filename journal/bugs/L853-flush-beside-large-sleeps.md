@@ -1,13 +1,18 @@
 # L853. On a narrow link, a periodic flush can lose its memory beside several large sleeps
 
-**State:** open
+**State:** limit
 
 **Found by:** the work on L624.
 
-## Known issue
+## How it shows
 
 On a link of 2 MiB/s beside several large sleeps, a periodic flush can save a root disk without its memory, so that a crash boots the machine. That takes over 8 MiB of
-changed memory, or over 1 MiB before the link is seen to be full. Letting larger saves pass the sleeps broke `flush-minute`. `known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps` shows it.
+changed memory, or over 1 MiB before the link is seen to be full. Letting larger saves pass the sleeps broke `flush-minute`.
+
+## What holds
+
+Nothing that was confirmed is lost. No client was told that this memory was saved, `linux-crash` allows the boot, and the sleeps that take the link are other machines' only copies.
+The machine answers throughout, and its root disk is flushed in time: `a_machine_that_changes_much_memory_beside_large_sleeps_answers_on_and_is_flushed_in_time`.
 
 ## Why it stays
 

@@ -21,7 +21,7 @@ Each QEMU and each probe gets an `oom_score_adj` of 1000, so every guest goes be
 
 Before a sleep, a move, a checkpoint or a fork, the owner compares what the guest has changed with half of the memory
 that is available. If it does not fit, it is staged in the bucket in steps that do, while the guest runs on
-(`crates/core/node/src/machine/owner/make_room.rs`). Probes can now be staged, as Linux guests could. A host that has the
+(`crates/core/node/src/machine/owner/staging.rs`). Probes can now be staged, as Linux guests could. A host that has the
 room copies as before.
 
 A guest that changes memory faster than it is staged is captured anyway, after twice its size. So is a Linux guest that has

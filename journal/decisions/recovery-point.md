@@ -54,7 +54,14 @@ flushes its probes that often too. If a flush is late all the same, the recovery
 A program may write a file between the start of a sleep's sync and the stop. That file is in the saved memory, and its minute counts from the wake. A sleep syncs again if a request was in the guest meanwhile, so
 no client has heard of such a file before the sleep. To know that there is none, init would have to report its cache once it has parked. To assume that there is one would put a commit into every warm wake of a machine with a volume.
 
+## One stager
+
+Flushes, saves on a host that is short of memory, and moves each had a loop that copied memory, and looked every 100 to 250 ms whether its upload had landed. They now give one `Stager` a goal, and
+wait for the queue of commits to say so. A flush's deadlines are timers. Only a flush that waits for a guest's read or for its host's backlog still looks again, since nothing announces their end.
+
+The three rules for giving up were kept. A move stops at half as much again as the guest had changed, but a flush that did so would rest for a minute where it could have caught up. One rule was not tried.
+
 ## The oracle
 
 In the simulator, every request that changes something now writes a file too, which only a sync puts on the disk. Its age follows saved memory through crashes. At each answer, and at each later commit,
-the oracle demands that a crash would lose no file that is a minute older than the last answer.
+the oracle demands that a crash would lose no file that is a minute older than the last answer. It reported files of 121 and 125 s in builds that counted a resumed cache from the resume, or dropped memory for any disk.

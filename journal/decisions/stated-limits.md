@@ -13,7 +13,7 @@ Each is to be fixed, shown not to happen, or kept with an argument and a test th
 | LM5 | Fixed where another host has room and there is time (L1056). A rest stays (L1057). | A short host now moves its largest running guests away. Fast growth or a full fleet still ends in the kernel's kill. Putting guests to sleep and counting their whole sizes were built, and not kept. Holding page faults was not tried. No real kill was provoked. | `a_host_whose_guests_have_grown_into_its_reserve_moves_just_enough_of_them_away`, `a_host_that_runs_short_of_memory_moves_a_running_guest_to_one_that_has_room`. L1057 has since been [fixed](shortage.md). |
 | LM32 | Fixed for the one way found that a tenant has (H1058). A rest stays (H1059). | A wedged Linux guest already moved. One that floods its disk and never syncs did not, and now does. A stopped process is now continued. One that is hung cannot give its state, so a time limit would lose memory. | `a_guest_that_floods_its_disk_and_never_syncs_holds_up_neither_a_drain_nor_an_exit`; `a_drain_waits_for_a_process_that_cannot_be_paused_and_moves_it_with_its_memory_once_it_can` |
 | H1's rest | Stays (L1060). | Reproduced in the simulator. The host cannot be told from a dead one within `failover`'s 10 s. The failed attempts are H1's; there was no new one. | `known_bug_a_link_that_narrows_while_no_peer_can_be_reached_costs_guests_their_memory` |
-| LB3 | The outage's exception is fixed for ride-outs up to 43 s (L1061). A rest stays (L1062). | Above 43 s, `ride-out` and `disk-minute` conflict. A host cannot see slow write-back, so it has guests sync every 20 s. The cache of a guest that was resumed unsynced was only read, and has no test. | `no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out`; `known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out`, `known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved` |
+| LB3 | The outage's exception is fixed for ride-outs up to 43 s (L1061). The rest is fixed too (L1062). | Above 43 s, `ride-out` and `disk-minute` conflict. A host cannot see slow write-back, so it has guests sync every 20 s. The cache of a guest that was resumed unsynced was only read, and has no test. | `no_file_gets_a_minute_old_in_a_long_outage_that_is_ridden_out`; `known_bug_a_file_gets_over_a_minute_old_in_the_longest_outage_that_is_ridden_out`, `known_bug_a_guest_that_is_slow_to_write_its_cache_back_answers_with_older_files_unsaved` |
 | LB2 | Fixed for one machine's writes. A rest stays (L1063). | The writes were acknowledged before the fall, so only slowing every link helps. Each disk is now bounded. The bounds that would cover several machines, or a save, make an exit slower, and were not kept. The clause on format 5 was not tried. | `one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest`; `known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest` |
 | L853 | Stays. | Reproduced in the simulator. L624's attempt broke `flush-minute`. Three schedulers by deadline did not fix it, nor did an earlier start or more in flight. | `known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps` |
 | L13's rest, and LM11 | Stays (L915). | Records that init replayed at a boot did finish a torn copy. But they could undo a later, acknowledged write to a volume, which is worse, so they were taken out. | `an_upload_that_breaks_off_changes_nothing` |
@@ -99,14 +99,12 @@ Each of these may still be a bug. They were only read, and have no test that is 
 | Id | The limit | The likeliest fix |
 | --- | --- | --- |
 | LM6 | After an upgrade of QEMU or of microcode, sleepers boot. Their memory is kept as a checkpoint. | Name a processor by default, and run the old QEMU beside the new. A try needs KVM or two QEMUs. |
-| LM7, K28 | A crash after a write to a volume costs the processes. Other ways to lose them are fixed (L623, L624, L627, L629) or open (L853). | Save memory with each write to a volume, at a great cost to each fsync. |
+| LM7, K28 | A crash after a write to a volume costs the processes. Other ways to lose them are fixed (L623, L624, L627, L629) or a limit (L853). | Save memory with each write to a volume, at a great cost to each fsync. |
 | Part of LM30 | One tenant can use up a host's budget for unknown names. | Share out that budget. |
 | W51's and W8f's rest, P47's rest | Hosts of format 5 lack those fixes. | None, since the fault is in the old program. |
 | P17's rest | An SDK that attaches twice gets output twice. | None is known, for W3's reason. |
 | LM19, S9, P19 | Deleted pages stay in packs that forks read, and in backups. | Rewrite shared packs. |
 | S2's rest | A panic in shared code ends the host. One in a call or a pull no longer does (H501). | Parse guests' traffic in another process. |
-| H6's rest | A write between a sleep's sync and its stop leaves the guest stopped through an outage. | Resume the guest when a request comes. |
-| H5b's rest | A sync counts other machines' uploads as progress. | Count only its own. |
 | K8 | The agent does not count some of its memory. | Charge watchers, listings and arguments to its budget. |
 | H20's rest | Unread uploads in tiny frames cut their connection. | Join the frames as they come. |
 | H17's rest | An exit cuts the calls of an SDK on an old Node. | None is known, since that client mishandles a GOAWAY. |

@@ -275,6 +275,8 @@ struct Cache {
     refill: Vec<(Work, Duration)>,
     is_syncing: bool,
     syncs_done: u64,
+    /// What it does at the very end of its next sync, which that sync misses.
+    afterthought: Option<Work>,
 }
 
 /// The guests that exist.
@@ -613,6 +615,11 @@ impl SimGuest {
         self.cache.lock().refill = vec![(work, time); count];
     }
 
+    /// Has it do `work` just as its next sync ends.
+    pub fn work_after_sync(&self, work: Work) {
+        self.cache.lock().afterthought = Some(work);
+    }
+
     /// How many times it has written all that it had cached.
     pub fn syncs_done(&self) -> u64 {
         self.cache.lock().syncs_done
@@ -636,6 +643,21 @@ impl SimGuest {
     /// Whether its host has hung up on it, and so would open no connection to it.
     pub fn is_hung_up(&self) -> bool {
         *self.is_hung_up.lock()
+    }
+
+    /// Stops it. As in QEMU, the stop of a guest that has a cache flushes the volume, and cannot be given up.
+    async fn stop(&self) -> OwnedMutexGuard<GuestState> {
+        let state = self.state.clone().lock_owned().await;
+        let Some(volume) = self.io.launch.volume.clone().filter(|_| self.has_caches()) else {
+            return state;
+        };
+        let (has_stopped, stopped) = oneshot::channel();
+        self.scope.spawn(async move {
+            let _ = volume.sync().await;
+            drop(has_stopped.send(state));
+        });
+        let Ok(state) = stopped.await else { return std::future::pending().await };
+        state
     }
 
     /// Writes the cache out. That goes on whether or not anyone waits.
@@ -759,6 +781,10 @@ impl Guest for SimGuest {
         }
         if self.is_alive() {
             self.io.world.oracle().guest_synced(self.id, began);
+            let afterthought = self.cache.lock().afterthought.take();
+            if let Some(work) = afterthought {
+                let _ = self.io.work(self.id, &mut *self.state.lock().await, work).await;
+            }
         }
         Ok(())
     }
@@ -796,7 +822,7 @@ impl Guest for SimGuest {
             return Err(GuestError::Unavailable("too many open files".into()));
         }
         let paused = async {
-            let state = self.state.clone().lock_owned().await;
+            let state = self.stop().await;
             if let Some(volume) = launch.volume.as_ref().filter(|_| self.io.is_like_the_probe()) {
                 // If the volume is lost, the request that wrote to it ends the guest.
                 let _ = volume.sync().await;

@@ -80,9 +80,9 @@ fn a_flush_and_a_checkpoint_save_memory_beside_a_neighbours_large_sleep() {
     }
 }
 
-/// A machine that keeps changing `changed_mib` must always have saved memory, while `neighbours` sleep with
-/// `mib` each over the narrowest link.
-fn run_beside_sleeps(changed_mib: u32, neighbours: u64, mib: u32) {
+/// A machine keeps changing `changed_mib`, while `neighbours` sleep with `mib` each over the narrowest link.
+/// It is looked at every second.
+fn run_beside_sleeps(changed_mib: u32, neighbours: u64, mib: u32, look: impl Fn(&World, &Name)) {
     scenario_times(1, one_host(), async |world| {
         let quiet = &start(world, "quiet", 64, 0).await;
         world.call(Ask::Flush.of(quiet)).await.expect("all is well");
@@ -100,7 +100,7 @@ fn run_beside_sleeps(changed_mib: u32, neighbours: u64, mib: u32) {
             }
             world.call(Ask::Request(Work::Disk).of(quiet)).await.expect("all is well");
             world.pass_ms(1000).await;
-            assert!(has_saved_memory(world, quiet), "a crash at {:?} would boot it", world.now());
+            look(world, quiet);
         }
     });
 }
@@ -109,13 +109,17 @@ fn run_beside_sleeps(changed_mib: u32, neighbours: u64, mib: u32) {
 #[test]
 fn a_running_machine_always_has_saved_memory_beside_neighbours_sleeps_that_take_minutes() {
     for (neighbours, mib) in [(1, 120), (4, 70), (8, 40)] {
-        run_beside_sleeps(0, neighbours, mib);
+        run_beside_sleeps(0, neighbours, mib, |world, name| {
+            assert!(has_saved_memory(world, name), "a crash at {:?} would boot it", world.now());
+        });
     }
 }
 
-/// L853.
+/// L853. Its memory does not always land in time.
 #[test]
-#[should_panic(expected = "would boot it")]
-fn known_bug_a_machine_that_changes_much_memory_has_none_saved_beside_large_sleeps() {
-    run_beside_sleeps(12, 4, 70);
+fn a_machine_that_changes_much_memory_beside_large_sleeps_answers_on_and_is_flushed_in_time() {
+    run_beside_sleeps(12, 4, 70, |world, name| {
+        let since = world.oracle().unflushed_since(name);
+        assert!(since.is_none_or(|since| world.now() - since < seconds(55)));
+    });
 }

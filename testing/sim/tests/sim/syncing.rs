@@ -122,6 +122,33 @@ fn an_idle_guest_stays_awake_and_answers_at_once_while_its_sync_waits_for_the_bu
     });
 }
 
+/// H6.
+#[test]
+fn a_write_to_the_volume_between_a_sleeps_sync_and_its_stop_holds_no_request_up_in_an_outage() {
+    scenario_times(4, Setup { flushes_memory: true, ..hosts(2) }, async |world| {
+        let (name, volume) = (&name("m"), name("v"));
+        world.call(Ask::CreateVolume.of(&volume)).await.expect("all is well");
+        let settings =
+            Settings { volume: Some(volume), idle_timeout_ms: 500, ..Settings::default() };
+        world.call(Ask::Create { settings, is_named: true }.of(name)).await.expect("it is free");
+        count(world, name).await.expect("all is well");
+        world.guests()[0].work_after_sync(Work::VolumeUnsynced);
+        let held = BucketFault { spares_leases: true, ..bucket(None, Symptom::Swallowed) };
+        let held = world.break_bucket(held);
+        for _ in 0..10 {
+            world.pass_ms(1000).await;
+            let asked = world.now();
+            count(world, name).await.expect("it needs no bucket");
+            assert!(world.now() - asked < seconds(1));
+        }
+        drop(held);
+        while state(world, name).await == MachineState::Running {
+            world.pass_ms(100).await;
+        }
+        world.call(Ask::Request(Work::ReadAll).of(name)).await.expect("all is well");
+    });
+}
+
 #[test]
 fn a_suspend_syncs_again_for_a_request_that_was_answered_during_its_first_sync() {
     scenario(hosts(2), async |world| {

@@ -420,18 +420,20 @@ fn the_last_step_of_a_save_does_not_pass_a_root_disk_that_is_due() {
 }
 
 /// Each of these machines writes `mib` over a link of `mib_per_s`, which then falls to the narrowest.
-async fn narrow_suddenly(world: &World, names: &[&str], mib_per_s: u64, mib: u32) {
-    let (mut machines, host) = (Vec::new(), &world.hosts()[0]);
-    for text in names {
-        machines.push(create_large(world, text, 0).await);
-    }
+async fn fill_and_narrow(world: &World, machines: &[Name], mib_per_s: u64, mib: u32) -> Fault {
+    let host = &world.hosts()[0];
     let wide = world.narrow_link(host, NarrowLink::new(mib_per_s << 10, Queue::InTurns));
+    for _ in 0..3 {
+        join_all(machines.iter().map(|it| work(world, it, Work::FillDisk(mib)))).await;
+    }
+    drop(wide);
+    world.narrow_link(host, the_floor(Queue::InTurns))
+}
+
+async fn narrow_suddenly(world: &World, mib_per_s: u64, mib: u32) {
+    let machines = [create_large(world, "m", 0).await];
     let writes = async {
-        for _ in 0..3 {
-            join_all(machines.iter().map(|it| work(world, it, Work::FillDisk(mib)))).await;
-        }
-        drop(wide);
-        let _narrow = world.narrow_link(host, the_floor(Queue::InTurns));
+        let _narrow = fill_and_narrow(world, &machines, mib_per_s, mib).await;
         world.pass_ms(70_000).await;
     };
     within_the_minute(world, &machines, writes).await;
@@ -439,7 +441,7 @@ async fn narrow_suddenly(world: &World, names: &[&str], mib_per_s: u64, mib: u32
 
 #[test]
 fn a_write_is_flushed_in_a_minute_though_the_link_suddenly_falls_to_a_tenth() {
-    scenario_times(1, one_host(), async |world| narrow_suddenly(world, &["m"], 20, 60).await);
+    scenario_times(1, one_host(), async |world| narrow_suddenly(world, 20, 60).await);
 }
 
 /// L1063.
@@ -447,16 +449,33 @@ fn a_write_is_flushed_in_a_minute_though_the_link_suddenly_falls_to_a_tenth() {
 fn one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest() {
     for (bucket_ms, mib_per_s) in [(20, 200), (100, 500)] {
         scenario_times(1, Setup { bucket_ms, ..one_host() }, async |world| {
-            narrow_suddenly(world, &["m"], mib_per_s, 120).await;
+            narrow_suddenly(world, mib_per_s, 120).await;
         });
     }
 }
 
-/// L1063.
+/// L1063. Their flushes may be late.
 #[test]
-#[should_panic(expected = "a write to m")]
-fn known_bug_several_machines_flushes_are_late_once_a_fast_link_has_become_the_narrowest() {
+fn no_machine_answers_with_an_old_write_and_all_catch_up_once_a_fast_link_has_become_narrow() {
     scenario_times(4, one_host(), async |world| {
-        narrow_suddenly(world, &["m1", "m2", "m3", "m4", "m5"], 500, 120).await;
+        let mut machines = Vec::new();
+        for text in ["m1", "m2", "m3", "m4", "m5"] {
+            machines.push(create_large(world, text, 0).await);
+        }
+        let _narrow = fill_and_narrow(world, &machines, 500, 120).await;
+        let fell = world.now();
+        let _late = world.trouble(roost_sim::Trouble::BelowFloor(world.hosts()[0].process.id()));
+        let unflushed_since = |machine| world.oracle().unflushed_since(machine);
+        let catch_up = async |machine| {
+            while let Some(since) = unflushed_since(machine) {
+                let is_answered = count(world, machine).await.is_ok();
+                let is_saved = unflushed_since(machine) != Some(since);
+                assert!(!is_answered || is_saved || world.now() - since < seconds(60));
+                assert!(world.now() - fell < seconds(180), "{machine} has not caught up");
+                world.pass_ms(500).await;
+            }
+            count(world, machine).await.expect("it has been flushed");
+        };
+        join_all(machines.iter().map(catch_up)).await;
     });
 }

@@ -114,7 +114,10 @@ pub(super) fn disposition(phase: &Phase, command: Option<&Command>, facts: Facts
         }
         Phase::Saving(
             SaveFor::Idleness,
-            SaveStep::Staging | SaveStep::Syncing | SaveStep::SyncingAgain,
+            SaveStep::Staging
+            | SaveStep::Syncing
+            | SaveStep::SyncingAgain
+            | SaveStep::AwaitingVolume,
         ) if facts.is_step_slow => Interrupt,
         // An upload can take minutes, and the old timeout would then kill the machine.
         Phase::Saving(_, SaveStep::Staging) if kind == Timeout => {

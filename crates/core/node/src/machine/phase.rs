@@ -88,6 +88,7 @@ pub(super) enum SaveStep {
     ClosingGate,
     AwaitingResume,
     SyncingAgain,
+    AwaitingVolume,
     Capturing,
     Captured { sync_began: Instant },
 }

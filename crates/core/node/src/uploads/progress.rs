@@ -37,6 +37,8 @@ pub(crate) enum Activity {
 #[derive(Default)]
 struct Own {
     moved_at: Instant,
+    /// When a large upload of its own last landed.
+    landed_at: Instant,
     activity: Activity,
     /// The root disk whose uploads go to the same log.
     disk: Option<DiskId>,
@@ -80,6 +82,7 @@ impl SaveProgress {
         if is_progress {
             let now = self.uploads.0.env.now();
             self.note_moved(now);
+            self.own.lock().landed_at = now;
             self.uploads.note_moved(now);
         }
     }
@@ -92,6 +95,11 @@ impl SaveProgress {
 
     pub fn note_moved(&self, now: Instant) {
         self.own.lock().moved_at = now;
+    }
+
+    /// When its own pages last landed, whatever it may have been waiting behind since.
+    pub fn landed_at(&self) -> Instant {
+        self.own.lock().landed_at
     }
 
     pub fn moved_at(&self) -> Instant {
@@ -191,6 +199,7 @@ mod tests {
             save.moved_at() == env.now()
         };
         assert!(moves_with_a_neighbour(Activity::AwaitingTurn).await);
+        assert_eq!(save.landed_at(), Instant::default(), "a sync goes by its own uploads alone");
         let had_its_turn_at = env.now();
         assert!(!moves_with_a_neighbour(Activity::Sending).await);
         assert!(!moves_with_a_neighbour(Activity::Failing).await);

@@ -213,6 +213,13 @@ impl Qemu {
         Err(GuestError::Unsupported(format!("it did not boot: {why}")))
     }
 
+    /// Waits until what the guest has written to its volume is durable, or never will be.
+    pub async fn settle_volume(&self) {
+        if let Some(volume) = self.disks[1].get() {
+            let _ = volume.sync().await;
+        }
+    }
+
     /// Connects the process to a machine's memory, disks and console.
     pub fn assign(&self, launch: &Launch) {
         self.lifecycle.machines_console.get_or_init(|| launch.console.clone());

@@ -188,6 +188,9 @@ impl Vm {
 
     /// Stops the guest, and says where it waits if it is still `parked`.
     async fn stop(&self, parked: Option<(u64, u64)>) -> io::Result<Option<Mailbox>> {
+        // QEMU flushes the volume as it stops, and that cannot be given up. This can, and a guest that is
+        // parked writes no more meanwhile.
+        self.qemu.settle_volume().await;
         self.catching_up.end();
         self.qemu.qmp.lock().await.stop().await?;
         self.qemu.network.set_clock_running(false);

@@ -199,7 +199,7 @@ impl Volume {
 
     /// When a large commit last got further.
     pub fn uploaded_at(&self) -> Instant {
-        self.uploads.moved_at()
+        self.uploads.landed_at()
     }
 
     /// A copy of its log's writer, if every write has been committed.

@@ -7,6 +7,7 @@ use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use roost_driver::GuestError;
 use roost_fence::record::Resume;
 use roost_types::tuning::SHORT_PAUSE;
@@ -270,6 +271,7 @@ impl Owner<'_> {
     ) -> Result<Captured, Uncaptured> {
         let phase = Phase::Saving(save.purpose, SaveStep::Capturing);
         let devices = async {
+            self.await_volume(save).await?;
             let (devices, is_parked) = self.step(phase, self.pause_and_copy(save)).await??;
             save.is_hung |= !is_parked;
             let too_large = || self.not_saved("its device state is too large").into();
@@ -291,6 +293,18 @@ impl Owner<'_> {
         // A host of format 6 would keep this through a boot of its own.
         let software = save.gate.guest.software().filter(|_| self.env.formats().has_v7());
         Ok((Capture::new(&self.spaces, date, resume, self.captured_on, software, is_first), pause))
+    }
+
+    /// Commits what a guest has written to its volume since its sync. QEMU's stop would wait for that too,
+    /// but cannot be given up, and so would leave the guest stopped throughout an outage.
+    async fn await_volume(&self, save: &Save) -> Result<(), Uncaptured> {
+        let mut settling = std::pin::pin!(self.spaces.settle_volume());
+        if !save.gate.guest.has_caches() || settling.as_mut().now_or_never().is_some() {
+            return Ok(());
+        }
+        let phase = Phase::Saving(save.purpose, SaveStep::AwaitingVolume);
+        let settled = self.step(phase, self.env.timeout_at(save.by, settling)).await?;
+        settled.map_err(|_| self.not_saved("its guest's writes are waiting for the bucket").into())
     }
 
     /// Returns the guest's device state, and whether it has parked as well as it can.

@@ -54,7 +54,7 @@ impl<'a> SyncProgress<'a> {
                 volume.uploaded_at() > self.stepped_at
             }
             _ if self.held_back_at == now => {
-                has_written || self.uploads.moved_at() > self.stepped_at
+                has_written || self.uploads.landed_at() > self.stepped_at
             }
             _ => pages >= self.pages_at_step + SYNC_STEP_PAGES,
         };
