@@ -107,7 +107,7 @@ fn known_bug_a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow() {
 #[test]
 #[should_panic(expected = "the failover was late")]
 fn known_bug_a_paced_failover_is_in_time_while_every_call_takes_780_ms() {
-    scenario_times(12, quick_bucket(), async |world| {
+    scenario_times(48, quick_bucket(), async |world| {
         let last = failover(world, 400, 780, Slow::Always, Survivors::WakeTheirOwn).await;
         assert!(last < seconds(10), "the failover was late");
     });
