@@ -225,14 +225,7 @@ fn files_that_a_crash_has_left_in_memory_are_safe_by_the_next_answer_and_so_are_
     for (has_volume, work) in [(true, Work::Volume), (true, Work::Disk), (false, Work::Disk)] {
         scenario_times(3, Setup { hosts: 3, ..one_host() }, async |world| {
             let name = &machine_with_files(world, has_volume, 600_000).await;
-            // A file is written during each sync, so a periodic flush leaves one in the cache.
-            world.guests()[0].keep_caching(Work::Disk, 1, seconds(1));
-            while world.oracle().memory_saved_at(name).is_none() {
-                count(world, name).await.expect("all is well");
-                world.pass_ms(200).await;
-            }
-            world.kill(&owner_and_others(world, name).0);
-            world.pass_ms(120_000).await;
+            crash_with_a_cached_file(world, name).await;
             let began = world.now();
             world.call(Ask::Request(work).of(name)).await.expect("all is well");
             assert!(world.now() - began < seconds(2));
@@ -257,4 +250,30 @@ fn a_machine_that_has_slept_for_an_hour_answers_with_no_commit() {
             }
         });
     }
+}
+
+/// Kills the machine's host once its saved memory has a file that its saved disk lacks.
+async fn crash_with_a_cached_file(world: &World, name: &Name) {
+    // A file is written during each sync, so a periodic flush leaves one in the cache.
+    world.guests()[0].keep_caching(Work::Disk, 1, seconds(1));
+    while world.oracle().memory_saved_at(name).is_none() {
+        count(world, name).await.expect("all is well");
+        world.pass_ms(200).await;
+    }
+    world.kill(&owner_and_others(world, name).0);
+    world.pass_ms(120_000).await;
+}
+
+/// L1890.
+#[test]
+fn a_guest_that_crashes_just_after_it_was_resumed_unsynced_keeps_the_writes_that_it_has_answered() {
+    scenario_times(3, Setup { hosts: 3, ..one_host() }, async |world| {
+        let name = &machine_with_files(world, false, 600_000).await;
+        crash_with_a_cached_file(world, name).await;
+        world.call(Ask::Request(Work::Disk).of(name)).await.expect("all is well");
+        world.guests().last().expect("it runs").crash();
+        assert!(try_for(world, name, Work::ReadAll, seconds(5)).await.ends_with(&[true]));
+        // No saved memory goes with that write.
+        assert_eq!(world.oracle().counted("boots"), 2, "it has gone back past an answered write");
+    });
 }

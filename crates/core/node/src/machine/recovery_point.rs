@@ -12,6 +12,9 @@
 //! drop that memory. The host then does so only for a disk that is recent enough itself. A write to a
 //! volume drops memory unasked, so a machine that has one needs the sync too.
 //!
+//! A guest that is resumed unsynced has old files in its saved memory alone, so its own crash would take it
+//! back to that. Its first write to the root disk therefore begins a sync, for which answers wait briefly.
+//!
 //! A guest that is stopped does nothing that could be lost. So what a sleep has saved is dated by the
 //! next wake, however much later that is.
 
@@ -26,8 +29,8 @@ use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
 use crate::tuning::machine::{
-    EXPIRE_MEMORY_AFTER, FLUSH_AFTER, FLUSH_LATE_AFTER, FLUSH_URGENT_AFTER, MAX_RECOVERY_AGE,
-    flush_before_outage,
+    EXPIRE_MEMORY_AFTER, FLUSH_AFTER, FLUSH_LATE_AFTER, FLUSH_PAUSE_TIMEOUT, FLUSH_URGENT_AFTER,
+    MAX_RECOVERY_AGE, MAX_TICK_INTERVAL, flush_before_outage,
 };
 
 pub struct RecoveryPoint {
@@ -37,6 +40,8 @@ pub struct RecoveryPoint {
     state: Mutex<State>,
     /// Notified when saved memory may have got a time to expire. Only the log writer waits for this.
     has_changed: Notify,
+    /// Notified when a write has brought the first sync forward.
+    must_sync: Notify,
 }
 
 /// The time before which some state of a machine lacks nothing. An older one is less.
@@ -79,6 +84,8 @@ struct State {
     stopped_at: Instant,
     /// The files of the root disk as the host has it.
     synced: Date,
+    /// When the first sync is due, if those files are unknown.
+    first_sync_at: Option<Instant>,
     /// The oldest write that the saved disk lacks, if it lacks any, and that disk's files.
     unflushed: Option<DiskDate>,
     /// The last capture that was committed, whether or not a crash would resume it.
@@ -164,6 +171,14 @@ impl State {
         !self.relies_on_memory() || files.is_recent(now) || files >= self.captured.point()
     }
 
+    /// Whether the guest's crash would lose its writes, and the sync that ends this is not yet late.
+    fn awaits_sync(&self, now: Instant) -> bool {
+        self.has_cache
+            && self.unflushed.is_some()
+            && self.synced.point() == Point::Unknown
+            && self.first_sync_at.is_some_and(|at| now < at + FLUSH_PAUSE_TIMEOUT)
+    }
+
     /// Whether the saved disk's files are so old, and a flush would save later ones.
     fn has_files_to_flush(&self, age: Duration, now: Instant) -> bool {
         self.saved_files().is_as_old_as(age, now) && self.synced.point() > self.saved_files()
@@ -200,6 +215,7 @@ impl RecoveryPoint {
             run,
             stopped_at: Instant::default(),
             synced: if is_unsynced { Date::Fixed(Point::Unknown) } else { first_run.clone() },
+            first_sync_at: None,
             unflushed: None,
             captured: first_run,
             memory: if resume.is_some() { Memory::Saved } else { Memory::None },
@@ -209,13 +225,14 @@ impl RecoveryPoint {
             unparked_after: None,
         };
         let flush_within = flush_before_outage(ride_out);
-        Arc::new(Self { env, flush_within, state: state.into(), has_changed: Notify::new() })
+        let (has_changed, must_sync) = Default::default();
+        Arc::new(Self { env, flush_within, state: state.into(), has_changed, must_sync })
     }
 
     /// Whether what the guest has produced may leave its host.
     pub fn is_recent(&self) -> bool {
-        let state = self.state.lock();
-        state.unparked_after.is_none() && state.point().is_recent(self.env.now())
+        let (state, now) = (self.state.lock(), self.env.now());
+        state.unparked_after.is_none() && state.point().is_recent(now) && !state.awaits_sync(now)
     }
 
     /// Whether a crash could have the guest draw again the random numbers that it has drawn.
@@ -251,6 +268,8 @@ impl RecoveryPoint {
     pub fn begin_run(&self, guest: &dyn Guest, since: Instant) {
         let mut state = self.state.lock();
         (state.has_cache, state.flushes_memory) = (guest.has_caches(), guest.flushes_memory());
+        // It first serves the requests that it was woken for.
+        state.first_sync_at.get_or_insert(since + MAX_TICK_INTERVAL);
         if state.run.set(since).is_ok() && state.flushes_memory {
             self.has_changed.notify_one();
         }
@@ -270,6 +289,11 @@ impl RecoveryPoint {
         let state = &mut *self.state.lock();
         let first = || DiskDate { frozen_at: self.env.now(), files: state.synced.clone() };
         state.unflushed.get_or_insert_with(first);
+        if state.synced.point() == Point::Unknown {
+            let now = self.env.now();
+            state.first_sync_at = Some(state.first_sync_at.map_or(now, |at| at.min(now)));
+            self.must_sync.notify_one();
+        }
     }
 
     /// Dates the root disk as it is now.
@@ -299,6 +323,24 @@ impl RecoveryPoint {
     /// When the last finished sync began, if the guest has made one or was woken synced.
     pub fn synced_at(&self) -> Option<Instant> {
         self.state.lock().synced.point().after(Duration::ZERO)
+    }
+
+    /// Completes once the guest's next sync is due.
+    pub async fn sync_due(&self) {
+        loop {
+            let (now, interval) = (self.env.now(), self.disk_interval());
+            let at = match &*self.state.lock() {
+                state if state.synced.point() == Point::Unknown => {
+                    state.first_sync_at.unwrap_or(now)
+                }
+                state => state.synced.point().after(interval).unwrap_or(now + interval),
+            };
+            if at <= now {
+                return;
+            }
+            // A save's own sync may put it off meanwhile.
+            let _ = self.env.timeout_at(at, self.must_sync.notified()).await;
+        }
     }
 
     /// How old the root disk's writes and its last sync may get before the next flush and sync begin.

@@ -63,20 +63,17 @@ impl PeriodicSync {
 impl Shared {
     async fn keep_syncing(self: Arc<Self>, guest: Arc<dyn Guest>) {
         let Self { env, recovery, .. } = &*self;
-        // A guest that was resumed unsynced first serves the requests that it was woken for.
-        let (interval, mut undated_due) = (recovery.disk_interval(), env.now() + MAX_TICK_INTERVAL);
         loop {
-            let due = recovery.synced_at().map_or(undated_due, |at| at + interval);
-            let is_wanted = env.timeout_at(due, self.is_wanted.notified()).await.is_ok();
-            let began = env.now();
-            // A save's own sync may have put this one off.
-            if !is_wanted && recovery.synced_at().is_some_and(|at| began < at + interval) {
-                continue;
+            tokio::select! {
+                biased;
+                () = self.is_wanted.notified() => {}
+                () = recovery.sync_due() => {}
             }
+            let began = env.now();
             *self.under_way.lock() = Some(began);
             let Ok(()) = guest.flush_caches().await else { return };
             recovery.note_synced(began);
-            (*self.under_way.lock(), undated_due) = (None, began + interval);
+            *self.under_way.lock() = None;
             self.has_ended.notify_waiters();
         }
     }
