@@ -61,6 +61,9 @@ pub struct Notes {
     pub keys: KeyHashes,
     /// What the fleet had, and the export could not copy.
     pub left_out: Vec<LogName>,
+    /// The processors that the fleet had named, on which its memory was saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_models: Option<Vec<String>>,
 }
 
 /// What one export holds.

@@ -29,6 +29,7 @@ use crate::tuning::{CLASS, MAX_LISTINGS, MAX_ROUNDS, MAX_TOMBSTONE_BYTES, PACKS_
 #[derive(Clone)]
 pub struct Source {
     pub fleet_id: String,
+    cpu_models: Option<Vec<String>>,
     env: Env,
     fence: Fence,
     bucket: Bucket,
@@ -59,6 +60,7 @@ impl Source {
         let intents = fence.intents(&shards, CLASS).await?;
         let mut source = Self {
             fleet_id: fleet.id,
+            cpu_models: fleet.cpu_models,
             env: env.clone(),
             fence,
             bucket,
@@ -127,7 +129,8 @@ impl Source {
         }
         let keys = crate::retried(async || crate::keys::export(&self.fence, backup, &items).await);
         let (keys, keyless) = keys.await.context("cannot copy the fleet's data keys")?;
-        let notes = Notes { keys, left_out: haul.failed.into_keys().collect(), ..Notes::default() };
+        let (left_out, cpu_models) = (haul.failed.into_keys().collect(), self.cpu_models.clone());
+        let notes = Notes { keys, left_out, cpu_models, ..Notes::default() };
         let format = self.env.formats().current();
         let number = backup.add_export(self.began_unix_ms, &items, &notes, format).await?;
         println!("export {number}: {}; {} copied", item::count(&items), progress.copied());

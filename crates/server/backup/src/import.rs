@@ -54,8 +54,12 @@ pub async fn run(
     let due = importer.not_yet_imported(items).await?;
     check_backup(backup, &due).await?;
 
+    // Hosts tell each other only the processor that they boot with. If a new fleet named another, none would
+    // know who can resume the imported memory.
+    let cpu_models = catalog.notes.as_ref().ok().and_then(|it| it.cpu_models.as_deref());
     // It talks to no host, so it needs no cluster key, but it must write the fleet's format.
-    importer.fence.join_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
+    let joining = importer.fence.join_or_found(|_| Vec::new(), cpu_models);
+    joining.await.context("cannot use the bucket")?;
     let fits = async |item: &Item| Ok(item.record.encode(env.formats().current()).map(drop)?);
     let problems = each(&importer.progress, "Checking the format", &due, fits).await;
     crate::ensure_none(&problems, "nothing was imported")?;

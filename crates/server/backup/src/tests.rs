@@ -318,3 +318,16 @@ async fn an_export_waits_for_an_image_that_is_being_replaced_and_fails_if_that_n
     };
     futures::join!(export(), finish).0.unwrap();
 }
+
+/// L1891.
+#[tokio::test(start_paused = true)]
+async fn a_fleet_that_an_import_founds_has_the_processors_on_which_its_memory_was_saved() {
+    for models in [None, Some(vec!["a1".to_owned(), "b1".to_owned()])] {
+        let [fleet, backup, empty] = stores();
+        fleet.fence().join_or_found(|_| Vec::new(), models.as_deref()).await.unwrap();
+        fleet.found(Settings::default(), Profile::default()).await;
+        fleet.export(Place::Bucket(backup.bucket())).await.unwrap();
+        empty.import(&backup).await.unwrap();
+        assert_eq!(empty.fence().read_fleet(CLASS).await.unwrap().unwrap().cpu_models, models);
+    }
+}

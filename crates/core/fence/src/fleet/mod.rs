@@ -168,10 +168,19 @@ impl Fence {
         &self,
         fingerprints: impl Fn(&str) -> Vec<String>,
     ) -> Result<FleetMember, FleetError> {
+        self.join_or_found(fingerprints, Some(&[])).await
+    }
+
+    /// The same, but a fleet that this founds begins with these [`FleetRecord::cpu_models`].
+    pub async fn join_or_found(
+        &self,
+        fingerprints: impl Fn(&str) -> Vec<String>,
+        cpu_models: Option<&[String]>,
+    ) -> Result<FleetMember, FleetError> {
         for _ in 0..CLAIM_ATTEMPTS {
             let (record, etag) = match self.find_fleet().await? {
                 Some((record, etag)) => (record, Some(etag)),
-                None => (self.new_fleet(), None),
+                None => (self.new_fleet(cpu_models), None),
             };
             let keys = fingerprints(&record.id);
             record.check_keys(&keys)?;
@@ -196,10 +205,11 @@ impl Fence {
     }
 
     /// A new fleet has no older host to wait for, so it begins at its founder's newest format.
-    fn new_fleet(&self) -> FleetRecord {
+    fn new_fleet(&self, cpu_models: Option<&[String]>) -> FleetRecord {
         let id = format!("{:016x}{:016x}", self.env.random(), self.env.random());
         let format = self.env.formats().max();
-        let (keys, cpu_models) = (Vec::new(), (format >= FleetFormat::V7).then(Vec::new));
+        let cpu_models = cpu_models.filter(|_| format >= FleetFormat::V7).map(Vec::from);
+        let keys = Vec::new();
         FleetRecord { version: VERSION, id, format, raising: false, revision: 0, keys, cpu_models }
     }
 
