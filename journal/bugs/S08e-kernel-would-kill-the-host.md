@@ -24,8 +24,8 @@ that is available. If it does not fit, it is staged in the bucket in steps that 
 (`crates/core/node/src/machine/owner/staging.rs`). Probes can now be staged, as Linux guests could. A host that has the
 room copies as before.
 
-A guest that changes memory faster than it is staged is captured anyway, after twice its size. So is a Linux guest that has
-written over 4 GiB. Many captures at one moment may each count on the same room. In those cases the kernel may still kill
+A guest that changes memory faster than it is staged is captured anyway, after twice its size.
+Many captures at one moment may each count on the same room. In those cases the kernel may still kill
 a guest, and never the host first.
 
 ## Tests

@@ -190,6 +190,7 @@ impl Driver for SimDriver {
             spare_bytes: Mutex::default(),
             steps_behind: Mutex::default(),
             churn_pages: Mutex::default(),
+            outgrows_flushes: Mutex::default(),
             cache: Arc::default(),
             files: Arc::default(),
             is_hung_up: Mutex::default(),
@@ -255,6 +256,7 @@ pub struct SimGuest {
     steps_behind: Mutex<u64>,
     /// How many pages it seems to have changed, whenever its host looks.
     churn_pages: Mutex<usize>,
+    outgrows_flushes: Mutex<bool>,
     cache: Arc<Mutex<Cache>>,
     files: Arc<Mutex<Files>>,
     is_hung_up: Mutex<bool>,
@@ -585,6 +587,11 @@ impl SimGuest {
         *self.steps_behind.lock() = steps;
     }
 
+    /// Has it seem to have changed more memory than its driver would stage for a flush.
+    pub fn outgrow_flushes(&self) {
+        *self.outgrows_flushes.lock() = true;
+    }
+
     /// Has it seem to change this many pages of memory again as soon as they have been copied.
     pub fn churn(&self, pages: usize) {
         *self.churn_pages.lock() = pages;
@@ -863,6 +870,13 @@ impl Guest for SimGuest {
 
     /// This leaves the memory with pages of two moments, as a real guest's does.
     async fn copy_ahead(&self, max_pages: usize) -> Result<bool, GuestError> {
+        if *self.outgrows_flushes.lock() && !self.is_halted() {
+            return Err(GuestError::Unsupported("it has written too much memory".into()));
+        }
+        self.copy_ahead_anyway(max_pages).await
+    }
+
+    async fn copy_ahead_anyway(&self, max_pages: usize) -> Result<bool, GuestError> {
         let GuestIo { world, launch, .. } = &*self.io;
         let mut dirty = self.io.dirty.lock();
         if dirty.len() > max_pages {

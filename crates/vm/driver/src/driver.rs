@@ -341,6 +341,12 @@ pub trait Guest: Any + Send + Sync {
         Ok(true)
     }
 
+    /// The same, however much has changed. [`Guest::copy_ahead`] may refuse what is not worth its cost,
+    /// but a host that has no memory for a whole capture has no other way.
+    async fn copy_ahead_anyway(&self, max_pages: usize) -> Result<bool, GuestError> {
+        self.copy_ahead(max_pages).await
+    }
+
     /// A [`Guest::capture`] that nobody has asked for, of a guest that will run on. It does nothing
     /// that can be left out. It fails rather than save a state whose copy would draw the random
     /// numbers that this guest is about to.

@@ -127,3 +127,21 @@ fn a_machine_that_has_no_room_wakes_after_a_reboot_or_once_it_is_alone_on_its_ho
         });
     }
 }
+
+/// L1892. A capture that copied all of its changes at once would have the kernel kill it.
+#[test]
+fn a_large_guest_that_gives_way_for_anothers_growth_is_saved_in_steps_however_much_it_has_changed()
+{
+    for has_room_elsewhere in [true, false] {
+        scenario_times(2, linux_host(), async |world| {
+            let Computer { host, neighbour: (_, guest), .. } = Computer::new(world).await;
+            leave_available(world, &world.add_host(), if has_room_elsewhere { 8000 } else { 1500 });
+            world.gather().await;
+            guest.outgrow_flushes();
+            guest.fall_behind(3);
+            leave_available(world, &host, 16);
+            assert!(world.until(seconds(15), || !guest.is_alive()).await, "it has not given way");
+            assert!(world.oracle().counted("steps of staging") >= 3, "it was copied at once");
+        });
+    }
+}

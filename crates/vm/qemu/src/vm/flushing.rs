@@ -1,18 +1,19 @@
 //! Saving the memory of a guest that runs on, with as short a pause as can be.
 
 use bytes::Bytes;
-use roost_driver::{Guest, GuestError};
+use roost_driver::GuestError;
 
 use super::Vm;
 use crate::memory::{Ledger, Saving};
-use crate::tuning::MAX_FLUSHED_PAGES;
 
 impl Vm {
-    /// See [`roost_driver::Guest::copy_ahead`].
-    pub(super) async fn copy_while_running(&self, max_pages: usize) -> Result<bool, GuestError> {
+    /// See [`roost_driver::Guest::copy_ahead`]. It refuses a guest that has changed more than the `most` pages.
+    pub(super) async fn copy_while_running(
+        &self,
+        max_pages: usize,
+        most: usize,
+    ) -> Result<bool, GuestError> {
         let ledger = self.ledger.clone().lock_owned().await;
-        // A halted guest changes no more, so its steps come to an end however many they are.
-        let most = if self.is_halted() { usize::MAX } else { MAX_FLUSHED_PAGES };
         let copy = move |ledger: &mut Ledger, saving: Saving| {
             ledger.discard_freed(saving, false);
             match saving.mapping.scan()?.written {

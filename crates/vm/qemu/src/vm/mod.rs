@@ -42,7 +42,8 @@ use crate::memory::{Ledger, Saving};
 use crate::net::Policy;
 use crate::process::Qemu;
 use crate::tuning::{
-    CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, PARK_FOR_CAPTURE_TIMEOUT, RESUME_TIMEOUT,
+    CLOCK_SLACK, IDLE_CONNECTION_LIMIT, INIT_CALL_TIMEOUT, MAX_FLUSHED_PAGES,
+    PARK_FOR_CAPTURE_TIMEOUT, RESUME_TIMEOUT,
 };
 
 pub struct Vm {
@@ -415,7 +416,13 @@ impl Guest for Vm {
     }
 
     async fn copy_ahead(&self, max_pages: usize) -> Result<bool, GuestError> {
-        self.copy_while_running(max_pages).await
+        // A halted guest changes no more, so its steps come to an end however many they are.
+        let most = if self.is_halted() { usize::MAX } else { MAX_FLUSHED_PAGES };
+        self.copy_while_running(max_pages, most).await
+    }
+
+    async fn copy_ahead_anyway(&self, max_pages: usize) -> Result<bool, GuestError> {
+        self.copy_while_running(max_pages, usize::MAX).await
     }
 
     async fn capture_briefly(&self) -> Result<Bytes, GuestError> {

@@ -44,7 +44,11 @@ impl Stager {
         if self.was_quick(env.now()) {
             return Ok(None);
         }
-        let fits = guest.copy_ahead(most.saturating_sub(memory.unsaved_weight())).await?;
+        let room = most.saturating_sub(memory.unsaved_weight());
+        let fits = match goal {
+            Goal::Memory(_) => guest.copy_ahead_anyway(room).await?,
+            Goal::Pause(_) | Goal::Link { .. } => guest.copy_ahead(room).await?,
+        };
         let round = match goal {
             Goal::Pause(_) | Goal::Memory(_) if fits => return Ok(None),
             Goal::Link { .. } if memory.unsaved_weight() < most => return Ok(None),

@@ -155,7 +155,7 @@ impl TakenGuest {
         self.spaces.disk.lift_budget();
         // What the guest has changed must fit beside it, or the kernel would kill some other guest.
         while let Some(pages) = room_for_copy(machines, memory)
-            && !guest.copy_ahead(pages.saturating_sub(memory.unsaved_weight())).await?
+            && !guest.copy_ahead_anyway(pages.saturating_sub(memory.unsaved_weight())).await?
         {
             machines.env.sleep(RETRY_INTERVAL).await;
         }
