@@ -56,6 +56,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [What the fixes cost](runs/cost-of-the-fixes.md), [the cost of private connections](runs/cost-of-private-connections.md), [of reasons to run](runs/cost-of-reasons-to-run.md), [of paced takeovers](runs/cost-of-paced-takeovers.md), [of the whole round](runs/cost-of-the-round.md) | Wakes of probes and of Linux guests, in turn with `8c13f9e` or `4f9b157d`. |
 | [Wakes of separate Linux machines](runs/linux-wakes.md) | 48 machines with default flags, beside QEMU alone and in turn with `90e4309c`, with each target. |
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
+| [Breaking the recovery point](runs/breaking-the-recovery-point.md) | The recovery point, the lease clock, shortages and the fleet's processor, checked separately. |
 | [Breaking format 6](runs/breaking-format-6.md) | Uploads, upgrades, leaving, relays and `force` on real processes, checked separately. |
 
 ## Earlier names

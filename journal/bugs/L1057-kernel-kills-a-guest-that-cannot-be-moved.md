@@ -2,6 +2,10 @@
 
 **State:** fixed
 
+**Attacked:** yes
+
+It was tried in the simulator, which found [L1892](L1892-large-guest-is-copied-at-once-in-a-shortage.md).
+
 **Found by:** a separate review of the limits in the documents.
 
 ## How it showed

@@ -2,6 +2,10 @@
 
 **State:** fixed
 
+**Attacked:** yes
+
+It was tried by crashes of a guest after a failover, which found [L1890](L1890-guest-crash-after-a-resume-loses-synced-writes.md), and by outages at each phase of a flush.
+
 **Found by:** a separate review of the limits in the documents.
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Attacked:** by reading
+
 **Found by:** a separate test of the fix for S1312.
 
 ## How it showed

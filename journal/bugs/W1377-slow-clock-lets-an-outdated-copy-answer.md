@@ -2,6 +2,10 @@
 
 **State:** fixed
 
+**Attacked:** yes
+
+It was tried by a restart in place from `51536816`, and by reading what crosses it. No real clock was slewed.
+
 **Found by:** trying [the stated limits](../decisions/stated-limits.md).
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 **State:** fixed
 
+**Attacked:** by reading
+
 **Found by:** a separate test of egress rules, on `51536816`.
 
 ## How it showed
