@@ -73,6 +73,25 @@ def replay(before: list[Call], calls: list[Call]) -> int:
     return wrong
 
 
+def fewest_wrong(history: list[Call], stretches: list[list[Call]], unanswered: int) -> int:
+    """How many digests are wrong in `stretches`, each of which began from saved state, on the best guess of that state.
+
+    What a crash has lost may first be read after a later crash, so a guess must fit all the stretches that follow.
+    """
+    if not stretches:
+        return 0
+    stretch, *later = stretches
+    first = stretch[0].answer
+    # The state was saved somewhere before the first answer, with only unanswered requests in between.
+    earlier = [it for it in history if it.answer["boot_id"] == first["boot_id"] and it.answer["counter"] < first["counter"]]
+    counts = []
+    for kept in range(len(earlier), max(-1, len(earlier) - unanswered - 1), -1):
+        counts.append(replay(earlier[:kept], stretch) or fewest_wrong(earlier[:kept] + stretch, later, unanswered))
+        if not counts[-1]:
+            break
+    return min(counts)
+
+
 def of_server(calls: list[Call], lost: set[int]) -> Iterator[str]:
     """The server numbers the requests that it carries out, and answers each with a digest of what that read."""
     requests = [it for it in calls if it.kind == "request"]
@@ -83,20 +102,15 @@ def of_server(calls: list[Call], lost: set[int]) -> Iterator[str]:
         yield "another machine answered"
     # Between two crashes nothing may be lost, whatever the moves.
     stretches = [list(own) for _, own in itertools.groupby(served, lambda it: sum(at < it.epoch for at in lost))]
-    unanswered, history = sum(it.doubts for it in requests), list[Call]()
+    unanswered = sum(it.doubts for it in requests)
     for stretch in stretches:
         counters, boots = [it.answer["counter"] for it in stretch], {it.answer["boot_id"] for it in stretch}
         if len(boots) > 1 or counters != sorted(set(counters)):
             yield "the server's state went back without a crash"
         elif counters[-1] - counters[0] + 1 - len(counters) > unanswered:
             yield "the server carried out a request twice, or one that was refused"
-        # The state was saved somewhere before the first answer, with only unanswered requests in between.
-        earlier = [it for it in history if it.answer["boot_id"] in boots and it.answer["counter"] < counters[0]]
-        guesses = (earlier[:kept] for kept in range(len(earlier), max(-1, len(earlier) - unanswered - 1), -1))
-        saved = next((it for it in guesses if not replay(it, stretch)), None)
-        if saved is None:
-            yield f"{replay(earlier, stretch)} digests are wrong"
-        history = (earlier if saved is None else saved) + stretch
+    if wrong := fewest_wrong([], stretches, unanswered):
+        yield f"{wrong} digests are wrong"
 
 
 def of_files(calls: list[Call], lost: set[int]) -> Iterator[str]:

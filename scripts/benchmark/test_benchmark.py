@@ -98,6 +98,14 @@ class Judge(unittest.TestCase):
     def test_an_unanswered_request_may_take_a_number_after_a_crash(self):
         self.assertEqual(self.judged(in_doubt(1.5), request(2, 3, 10, 30, epoch=2), crashes=[("m", 1)]), "")
 
+    def test_what_one_crash_lost_may_first_be_read_after_the_next(self):
+        blind = request(2, 3, 0, 30, epoch=2)
+        blind.asked = {"read": [3], "write": [(3, 30)]}
+        crashes = [("m", 1), ("m", 2)]
+        for saw in 10, 20:
+            self.assertEqual(self.judged(in_doubt(1.5), blind, request(3, 4, saw, 40, epoch=3), crashes=crashes), "")
+        self.assertIn("digests are wrong", self.judged(in_doubt(1.5), blind, request(3, 4, 7, 40, epoch=3), crashes=crashes))
+
     def test_only_a_request_in_doubt_explains_a_gap_in_the_counter(self):
         self.assertIn("twice, or one that was refused", self.judged(request(2, 4, 20, 30)))
         self.assertEqual(self.judged(in_doubt(1.5), request(2, 4, 20, 30)), "")
