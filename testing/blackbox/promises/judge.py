@@ -522,6 +522,7 @@ class Judge:
 
     def answers(self):
         for op in (op for op in self.ops if op.status and not op.abort):
+            op.guest or self.expect("openapi", op.status != 400, "a call was not understood, so its answer went unjudged", op)
             if op.error or op.status >= 300:
                 body = (op.json or {}).get("error")
                 self.expect("answer-shape", op.error in CODES.get(op.status, "").split() and body["code"] == op.error and

@@ -517,8 +517,8 @@ def replicas():
     began, agreed = now(), until(lambda: len(digests()) == 1, 60, 0.5)
     write_down(note="replicas", at=began, seconds=now() - began, agreed=agreed)
     time.sleep(3)
-    for host, (op, path) in itertools.product(range(ARGS.hosts), {"list": "machines", "volumes": "volumes", "hosts": "hosts"}.items()):
-        send(op, None, "GET", f"/v1/{path}?limit=1000", via=host, settled=True)
+    for host, (op, path) in itertools.product(range(ARGS.hosts), {"list": "machines?limit=1000", "volumes": "volumes?limit=1000", "hosts": "hosts"}.items()):
+        send(op, None, "GET", f"/v1/{path}", via=host, settled=True)
     send("tokens", None, "GET", "/v1/tokens?limit=1000")
 
 
