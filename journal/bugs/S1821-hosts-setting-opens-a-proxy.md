@@ -4,6 +4,10 @@
 
 **Found by:** a separate test, on `51536816`.
 
+**Attacked:** yes
+
+It dropped the limits in renamed variables (S1930).
+
 ## How it showed
 
 An operator who had loaded a host's file of settings had `ROOST_LISTEN=0.0.0.0:443`. `roost proxy NAME PORT` then listened there, in place of using
@@ -17,7 +21,7 @@ Every flag of every command read `ROOST_<FLAG>`, and a test required that.
 ## Fix
 
 A flag that says what one call is to do reads `ROOST_<COMMAND>_<FLAG>` if another command has it too. To give it no variable would have broken `one-binary`. Those that only one command reads are kept, and so are
-the settings that name a fleet. A variable that no command reads any more gets a warning, since it may have been a limit such as `ROOST_DENY`.
+the settings that name a fleet. A variable that no command reads any more is [refused](S1930-renamed-variable-drops-a-limit.md), since it may have been a limit such as `ROOST_DENY`.
 
 ## Tests
 

@@ -79,10 +79,9 @@ fn main() -> ExitCode {
     let mut tree = Cli::tree();
     let given = tree.get_matches_mut();
     let cli = Cli::from_arg_matches(&given).unwrap_or_else(|error| error.format(&mut tree).exit());
-    for (variable, flag) in variables::unread(&tree, &given, |it| std::env::var_os(it).is_some()) {
-        eprintln!("warning: this command does not read {variable}; give it --{flag}");
-    }
-    match tidied.and_then(|()| run(cli)) {
+    let checked = variables::check_unread(&tree, &given, |it| std::env::var_os(it).is_some());
+    let checked = checked.map(|all| all.iter().for_each(|it| eprintln!("warning: {it}")));
+    match tidied.and(checked).and_then(|()| run(cli)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

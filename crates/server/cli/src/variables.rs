@@ -5,6 +5,7 @@
 //! one call is to do names `ROOST_<FLAG>` only if no other command does. A flag that names none gets
 //! `ROOST_<COMMAND>_<FLAG>` here.
 
+use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
 
 fn variable_for(words: &str) -> String {
@@ -31,21 +32,34 @@ fn is_read_under(command: &Command, variable: &str) -> bool {
         || command.get_subcommands().any(|it| is_read_under(it, variable))
 }
 
-/// The variables that are set, that no command reads, and that look as if they were meant for a flag of
-/// the command that was `given`. Each comes with that flag.
-pub fn unread<'a>(
-    tree: &'a Command,
+/// Looks for variables that are set, that no command reads, and that look as if they were meant for a flag
+/// which the command that was `given` lacks. Returns a warning for each that is for a switch.
+///
+/// A value may be a limit, as `ROOST_DENY` is, and the call would do more without it. So that is an error.
+pub fn check_unread(
+    tree: &Command,
     mut given: &ArgMatches,
     is_set: impl Fn(&str) -> bool,
-) -> Vec<(String, &'a str)> {
-    let mut command = tree;
+) -> anyhow::Result<Vec<String>> {
+    let (mut command, mut warnings) = (tree, Vec::new());
     while let Some((name, rest)) = given.subcommand() {
         (command, given) = (command.find_subcommand(name).expect("it has been parsed"), rest);
     }
-    let flags =
-        command.get_arguments().filter(|it| it.get_env().is_some()).filter_map(Arg::get_long);
-    let flags = flags.map(|flag| (variable_for(&format!("roost {flag}")), flag));
-    flags.filter(|(variable, _)| is_set(variable) && !is_read_under(tree, variable)).collect()
+    for flag in command.get_arguments() {
+        let Some((long, own)) = flag.get_long().zip(flag.get_env()) else { continue };
+        let variable = variable_for(&format!("roost {long}"));
+        if !is_set(&variable)
+            || is_read_under(tree, &variable)
+            || given.value_source(flag.get_id().as_str()) > Some(ValueSource::DefaultValue)
+        {
+            continue;
+        }
+        let own = own.display();
+        let said = format!("this command does not read {variable}; use --{long} or {own} instead");
+        anyhow::ensure!(!flag.get_action().takes_values(), said);
+        warnings.push(said);
+    }
+    Ok(warnings)
 }
 
 #[cfg(test)]
@@ -102,14 +116,29 @@ mod tests {
         assert!(readers.is_empty(), "take `env` from the clients' flags: {readers:#?}");
     }
 
+    fn check(set: &str, words: &str) -> anyhow::Result<Vec<String>> {
+        let given = Cli::tree().get_matches_from(words.split(' '));
+        check_unread(&Cli::tree(), &given, |it| it == set)
+    }
+
     #[test]
     fn a_variable_that_does_nothing_is_pointed_out_unless_it_is_another_commands() {
-        let unread = |words: &str| {
-            let given = Cli::tree().get_matches_from(words.split(' '));
-            let is_set = |it: &str| ["ROOST_FORCE", "ROOST_LISTEN"].contains(&it);
-            Vec::from_iter(unread(&Cli::tree(), &given, is_set).into_iter().map(|it| it.0))
-        };
-        assert_eq!(unread("roost rm vole"), ["ROOST_FORCE"]);
-        assert!(unread("roost proxy vole 80").is_empty() && unread("roost ls").is_empty());
+        assert!(check("ROOST_FORCE", "roost rm vole").unwrap()[0].contains("ROOST_RM_FORCE"));
+        assert!(check("ROOST_FORCE", "roost ls").unwrap().is_empty());
+        assert!(check("ROOST_LISTEN", "roost proxy vole 80").unwrap().is_empty());
+    }
+
+    /// S1930.
+    #[test]
+    fn a_call_is_refused_rather_than_made_without_the_limit_in_an_unread_variable() {
+        for (variable, words, flag) in [
+            ("ROOST_ALLOW", "roost create vole", "--allow a.test"),
+            ("ROOST_PROJECT", "roost ls", "--project acme"),
+            ("ROOST_MAX_MACHINES", "roost project create acme", "--max-machines 1"),
+            ("ROOST_EXPIRES_IN_S", "roost url vole", "--expires-in-s 60"),
+        ] {
+            assert!(check(variable, words).unwrap_err().to_string().contains(variable));
+            assert!(check(variable, &format!("{words} {flag}")).unwrap().is_empty());
+        }
     }
 }
