@@ -4,7 +4,7 @@ use rand::RngCore;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 
-use crate::harness::processes::{fails, roost};
+use crate::harness::processes::{fails, roost, succeeds};
 use crate::harness::*;
 
 #[tokio::test]
@@ -78,6 +78,25 @@ async fn every_call_names_a_parameter_or_a_field_that_it_does_not_know_and_does_
 
     client.call(&post("/v1/machines/vole/wake?").json(&json!({}))).await.unwrap();
     client.call(&get("/sandboxes?slip=1")).await.unwrap();
+}
+
+/// P1931.
+#[tokio::test]
+async fn every_list_takes_the_pages_that_the_command_line_asks_for() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    for name in ["a", "b"] {
+        let new = json!({"name": name, "url": "http://w.invalid", "enabled": false});
+        client.call(&post("/v1/webhooks").json(&new)).await.unwrap();
+    }
+    for (after, name, next) in [("", "a", json!("a")), ("a", "b", Value::Null)] {
+        let list = get(format!("/v1/webhooks?limit=1&after={after}"));
+        let page: Value = client.call_json(&list).await.unwrap();
+        assert_eq!((&page["webhooks"][0]["name"], &page["next"]), (&json!(name), &next));
+    }
+    for kind in ["image", "project", "secret", "token", "volume", "webhook"] {
+        succeeds(&mut lab.cli(&format!("{kind} ls"))).await;
+    }
 }
 
 #[tokio::test]

@@ -131,7 +131,7 @@ async fn a_projects_events_are_posted_signed_and_only_where_a_guest_could_reach(
     let namesake = project(&operator, "alpha", json!({})).await;
     assert_eq!(
         namesake.call_json::<Value>(&get("/v1/webhooks")).await.unwrap(),
-        json!({"webhooks": []})
+        json!({"webhooks": [], "next": null})
     );
 }
 

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 pub use self::courier::SigningCourier;
 use super::Api;
 use super::events::EventType;
-use super::extract::{IdempotencyKey, InPath, Input, Named, ProjectCall, Reply};
+use super::extract::{IdempotencyKey, InPath, Input, Named, Page, ProjectCall, Reply};
 use crate::error::ErrorBody;
 
 /// What to make a webhook with.
@@ -91,10 +91,13 @@ pub fn kinds_of(types: &[EventType]) -> Vec<roost_types::EventKind> {
     all.filter(|kind| types.iter().any(|it| it.0 == *kind)).collect()
 }
 
-/// All of the caller's webhooks, by name.
+/// One page of the caller's webhooks, by name.
 #[derive(Serialize, ToSchema)]
 pub struct Webhooks {
     webhooks: Vec<Webhook>,
+    /// The `after` of the next page, if there is one.
+    #[schema(required)]
+    next: Option<String>,
 }
 
 /// Make a webhook
@@ -125,10 +128,15 @@ pub async fn create(
 
 /// List webhooks
 #[utoipa::path(get, path = "/v1/webhooks", operation_id = "list_webhooks", tag = "events",
-    responses((status = 200, description = "All of them", body = Webhooks)))]
-pub async fn list(call: ProjectCall) -> Reply<Json<Webhooks>> {
-    let all = call.node.webhooks().await?.into_iter();
-    Ok(Json(Webhooks { webhooks: all.map(|(name, it)| describe(&name, it)).collect() }))
+    params(Page), responses((status = 200, description = "One page", body = Webhooks)))]
+pub async fn list(call: ProjectCall, page: Page) -> Reply<Json<Webhooks>> {
+    let list = async |after: Option<Name>, limit| {
+        let all = call.node.webhooks().await?.into_iter();
+        Ok(all.filter(|(name, _)| Some(name) > after.as_ref()).take(limit).collect())
+    };
+    let (found, next) = page.of(list, |it: &(Name, roost_node::Webhook)| &it.0).await?;
+    let webhooks = found.into_iter().map(|(name, it)| describe(&name, it)).collect();
+    Ok(Json(Webhooks { webhooks, next }))
 }
 
 /// Read a webhook, and how the posts to it are going
