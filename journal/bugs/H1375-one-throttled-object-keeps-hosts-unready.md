@@ -4,6 +4,10 @@
 
 **Found by:** trying [the stated limits](../decisions/stated-limits.md).
 
+**Attacked:** yes
+
+A store that was only busy broke it (W1932).
+
 ## How it showed
 
 A store answered `SlowDown` to every read of one machine's objects. A lone host that was started on it was not healthy after 60 s.
@@ -16,7 +20,7 @@ Its lists got 503, though it gave another machine's status.
 ## Fix
 
 A store throttles by prefix, so after a wipe many sound logs look the same for up to a minute, and passing over them would make hosts healthy with short lists.
-So `SlowDown` stays an error until a host's reads have met it for two minutes. From then on an object is passed over if it is throttled through all the tries of a call. A store that throttles everything fails the listing that names it.
+So `SlowDown` stays an error until none of the reads that met it has worked for two minutes. From then on an object is passed over if it is throttled through all the tries of a call. A store that throttles everything fails the listing that names it.
 
 A clock for each object was tried first. With 199 throttled logs, two hosts were still not ready after 200 s, since each began on the other's shards only when it had given up on its own.
 Reads of the fleet record, as a control, failed too: the limiter had slowed down so far that it shed them.
@@ -28,4 +32,4 @@ Reads of the fleet record, as a control, failed too: the limiter had slowed down
 ## Cost
 
 If the store throttles a machine's log for longer than that, hosts become healthy without it in their lists. A scan adds it once it can be read.
-With 199 of 200 logs throttled, a host that had just become healthy lacked the sound one too, probably because its limiter had shed that read.
+Many such logs can make a host lack sound ones too, for a while: see [W1932](W1932-busy-store-shortens-a-healthy-hosts-list.md).

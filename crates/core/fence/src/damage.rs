@@ -42,16 +42,39 @@ const FIRST_REGULAR_MARK: u64 = 16;
 #[derive(Default)]
 pub(crate) struct Warnings(Mutex<BTreeMap<String, Instant>>);
 
-/// The first and the last time of the present spell of throttled reads.
+/// The present spell of reads that were throttled, or were shed by a limiter which the throttling has slowed.
 #[derive(Default)]
-pub(crate) struct Throttled(Mutex<Option<(Instant, Instant)>>);
+pub(crate) struct Throttled(Mutex<Option<Spell>>);
+
+struct Spell {
+    /// When it began, or when one of its objects last proved sound.
+    stuck_since: Instant,
+    last: Instant,
+    /// Its objects, and whether each has been read since.
+    objects: BTreeMap<String, bool>,
+}
 
 impl Throttled {
-    /// Notes a read that was throttled from when it `began`, and says how long the spell has lasted.
-    fn note(&self, began: Instant, now: Instant) -> Duration {
+    /// Notes that a read of `what` was throttled from when it `began`. Says for how long no such object has been read.
+    fn note(&self, what: String, began: Instant, now: Instant) -> Duration {
         let mut spell = self.0.lock();
-        let first = spell.filter(|&(_, last)| began < last + LONGEST_THROTTLING).map(|it| it.0);
-        now - spell.insert((first.unwrap_or(began), now)).0
+        spell.take_if(|it| it.last + LONGEST_THROTTLING <= began);
+        let new = || Spell { stuck_since: began, last: now, objects: BTreeMap::new() };
+        let spell = spell.get_or_insert_with(new);
+        spell.last = now;
+        spell.objects.entry(what).or_default();
+        now - spell.stuck_since
+    }
+
+    /// Notes that `what` has been read. Each object counts once, so that the spell has an end.
+    fn note_read(&self, what: impl std::fmt::Display, now: Instant) {
+        let mut spell = self.0.lock();
+        spell.take_if(|it| it.last + LONGEST_THROTTLING <= now);
+        if let Some(spell) = &mut *spell
+            && let Some(is_read @ false) = spell.objects.get_mut(&what.to_string())
+        {
+            (*is_read, spell.stuck_since) = (true, now);
+        }
     }
 }
 
@@ -83,8 +106,8 @@ impl Fence {
     /// reads, so that one object need not hold up work that has to get through many.
     ///
     /// A busy store throttles sound objects too. So that is an error, for the caller to try again, until
-    /// it has gone on for [`LONGEST_THROTTLING`]. The listing that named the object then shows that the store
-    /// serves other reads. More of them would only be shed, by a limiter that the throttling has slowed.
+    /// no such try has worked for [`LONGEST_THROTTLING`]. The listing that named the object then shows that the
+    /// store serves other reads. More of them would only be shed, by a limiter that the throttling has slowed.
     pub async fn unless_store_fails_it<T, F: Future<Output = Result<T, FenceError>>>(
         &self,
         what: impl std::fmt::Display,
@@ -98,12 +121,17 @@ impl Fence {
                     error @ (StoreError::Unknown(_) | StoreError::Unreachable(_)),
                 )) => error,
                 Err(FenceError::Store(error @ StoreError::Busy))
-                    if self.throttled.note(began, self.env.now()) >= LONGEST_THROTTLING =>
+                    if self.throttled.note(what.to_string(), began, self.env.now())
+                        >= LONGEST_THROTTLING =>
                 {
                     self.warn_of(&what.to_string(), error);
                     return Ok(None);
                 }
-                outcome => return outcome.map(Some),
+                Err(error) => return Err(error),
+                Ok(read) => {
+                    self.throttled.note_read(&what, self.env.now());
+                    return Ok(Some(read));
+                }
             };
             for _ in 0..CONTROL_READS {
                 self.bucket.get(crate::fleet::KEY, Part::Whole, class).await?;

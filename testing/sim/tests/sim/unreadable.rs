@@ -246,3 +246,20 @@ fn objects_that_the_store_throttles_keep_hosts_unready_for_only_a_few_minutes() 
         });
     }
 }
+
+/// W1932. No object is at fault here, so none may be passed over, however long they all take.
+#[test]
+fn a_host_whose_store_is_only_busy_for_many_minutes_lists_every_machine_once_it_is_ready() {
+    scenario_times(1, hosts(1), async |world| {
+        populate(world, "m", 400, 0).await;
+        populate(world, "other", 1, 0).await;
+        let old = world.hosts().remove(0);
+        assert!(world.kill(&old));
+        world.throttle.lock().calls_per_s = Some(4);
+        let host = world.restart(&old);
+        let ready = || host.node().filter(|it| it.is_ready());
+        assert!(world.until(seconds(3000), || ready().is_some()).await, "not ready");
+        assert_eq!(ready().expect("it is ready").machines(None, 1000).len(), 401);
+        world.throttle.lock().calls_per_s = None;
+    });
+}
