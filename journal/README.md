@@ -57,6 +57,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [Wakes of separate Linux machines](runs/linux-wakes.md) | 48 machines with default flags, beside QEMU alone and in turn with `90e4309c`, with each target. |
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
 | [Breaking the recovery point](runs/breaking-the-recovery-point.md) | The recovery point, the lease clock, shortages and the fleet's processor, checked separately. |
+| [Breaking tokens, lists and documents](runs/breaking-tokens-and-lists.md) | Format 7 beside `51536816` on real processes, and a judgement of the tests that changed with it. |
 | [Breaking format 6](runs/breaking-format-6.md) | Uploads, upgrades, leaving, relays and `force` on real processes, checked separately. |
 
 ## Earlier names

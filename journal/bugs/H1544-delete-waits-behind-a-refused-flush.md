@@ -6,6 +6,10 @@
 
 **Reproduction:** stuck/full-bucket-cannot-delete-the-machine-that-filled-it
 
+**Attacked:** yes
+
+On real processes beside `51536816`, with the commit landing before the tombstone, after it, and never.
+
 ## Cause
 
 The refused flush is an entry of the machine's log, and its outcome decides where the tombstone goes. A full store answers 500, which does not say that the write has had no effect.

@@ -4,6 +4,10 @@
 
 **Found by:** fixing [S1374](S1374-secret-without-domains-is-read-back.md), of which it is the rest.
 
+**Attacked:** yes
+
+With a project's token and a machine's, a new value, and the name in another case.
+
 ## How it showed
 
 Any token of the project can set a rule that sends such a secret to a server of its own.

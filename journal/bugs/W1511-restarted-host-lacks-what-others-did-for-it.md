@@ -4,6 +4,10 @@
 
 **Found by:** fixing [W1373](W1373-restarted-host-lacks-its-own-writes.md).
 
+**Attacked:** yes
+
+By deletes through other hosts and a wipe, on real processes.
+
 ## How it shows
 
 In the simulator, a fleet is split in two. A host passes a delete on to the owner, answers it, crashes, and comes back on the other side. It lists the machine.

@@ -4,6 +4,10 @@
 
 **Found by:** trying K4 of [the stated limits](../decisions/stated-limits.md).
 
+**Attacked:** yes
+
+By deletes just before a wipe, on real processes.
+
 ## How it shows
 
 In the simulator, three hosts are killed just after one has answered a delete. Once they are back, they list that machine. It does not take over 16 hosts, as K4 said.

@@ -4,6 +4,10 @@
 
 **Found by:** trying [the stated limits](../decisions/stated-limits.md) (K29).
 
+**Attacked:** yes
+
+By repeats on several hosts at once with lost answers, through a roll back and a wipe, and after revocations and expiry.
+
 ## How it showed
 
 Two calls of `POST /v1/tokens` with one key got two tokens. `roost token create` repeats a call that is in doubt, and so can leave a token that nobody holds.

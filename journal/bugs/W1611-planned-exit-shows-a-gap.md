@@ -4,6 +4,10 @@
 
 **Found by:** a separate test of the fix for [W1510](W1510-crash-left-a-webhooks-figures-unchanged.md), on real processes.
 
+**Attacked:** yes
+
+By three exits at once on a slow bucket, with heirs of both builds, and with heirs that exit in turn.
+
 ## How it showed
 
 A webhook's receiver was failing. One host got SIGTERM while each call to the bucket took 0.7 s, or eight got it together at 0.15 s. Each exited with 0, and every event came later.

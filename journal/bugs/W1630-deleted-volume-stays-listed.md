@@ -4,6 +4,10 @@
 
 **Found by:** a fresh seed, on `bd7104ed`. It has been seen only in the simulator.
 
+**Attacked:** yes
+
+Its test fails without either half of the fix.
+
 ## Cause
 
 A volume was made and deleted twice while the bucket was failing. A host that had been paused then published a dead host's row of the second life, which had been collected.

@@ -4,6 +4,10 @@
 
 **Found by:** a separate test, on `51536816`.
 
+**Attacked:** yes
+
+It broke `roost webhook ls` (P1931).
+
 ## How it showed
 
 `GET /v1/machines?labels=job=42` answered 200 with every machine, and a clean-up deletes what it is given. So did a blank `label`.

@@ -4,6 +4,10 @@
 
 **Found by:** reading, as the rest of W46.
 
+**Attacked:** yes
+
+With accepted and refused uploads on one connection to a Linux guest.
+
 ## How it showed
 
 A guest answered 202 and went on reading. If a suspend or the guest's close then cut the upload, the client's stream was reset with `NO_ERROR`. That tells
