@@ -4,6 +4,8 @@
 
 **Found by:** a separate review of the limits in the documents.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host's link to the bucket narrowed in a large upload while it reached no peer, so its renewals waited behind that upload. It was replaced as if it had crashed, and the machines that were asked for lost their unsaved memory.
@@ -22,3 +24,5 @@ The host still loses its lease, but not its guests. Once it reaches its peers ag
 ## Tests
 
 `a_host_whose_link_narrows_while_it_is_cut_off_from_every_peer_hands_its_guests_over` replaces the test that was expected to fail. That one demanded that the host not be replaced, and this one that every guest is kept.
+
+A [separate test](../runs/breaking-superseded-guests.md) tried to break the hand-over, and found L1910, L1911, W1912 and L1913.

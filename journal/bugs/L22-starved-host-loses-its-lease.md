@@ -150,3 +150,5 @@ because the host killed those guests when it ran again. It now hands them over, 
 A machine that was asked for meanwhile still goes back, which [the limits](../../docs/limits.md#faults) say.
 
 `a_host_without_priority_loses_no_memory_however_starved` was expected to fail until then. It used to demand that no machine go back, and now demands that each guest which was taken is kept whole.
+
+A [separate test](../runs/breaking-superseded-guests.md) tried to break the hand-over, and found L1910, L1911, W1912 and L1913.

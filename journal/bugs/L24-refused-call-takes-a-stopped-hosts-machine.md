@@ -4,6 +4,8 @@
 
 **Found by:** a tester of the core, on `6a99c521`.
 
+**Attacked:** yes
+
 ## How it showed
 
 A host was stopped for 6 s. A `DELETE` with a wrong `Roost-If-Epoch` got 409 from another host. The guest was killed all the same, with its
@@ -139,3 +141,5 @@ as after a refused request. See [superseded guests](../decisions/superseded-gues
 A refused request can still start a guest that writes to its volume or sends a packet unasked. That cannot be undone, so the old guest is then only kept as a checkpoint, which [the limits](../../docs/limits.md#faults) say.
 
 `a_guest_is_taken_back_after_a_refused_request_and_kept_as_a_checkpoint_after_a_wake` replaces the script that was expected to fail.
+
+A [separate test](../runs/breaking-superseded-guests.md) tried to break the hand-over, and found L1910, L1911, W1912 and L1913.

@@ -514,6 +514,11 @@ impl SimGuest {
         self.id
     }
 
+    /// Prints a line on its console.
+    pub fn print(&self, line: &str) {
+        self.io.launch.console.write(format!("{line}\n").as_bytes());
+    }
+
     /// Whether it still runs.
     pub fn is_alive(&self) -> bool {
         futures::FutureExt::now_or_never(self.scope.cancelled()).is_none()

@@ -319,10 +319,16 @@ impl Importer<'_> {
     }
 
     /// The epoch that a machine begins with. If the fleet has lost the name's log, only the export
-    /// still tells which epochs are used up, and with them the lives that old tokens are for.
+    /// still tells which epochs are used up, and with them the lives that old tokens are for. In any
+    /// fleet, so is an epoch that a checkpoint is named for, since a host would make that id again.
     fn first_epoch(&self, item: &Item, last: Option<&Record>) -> Epoch {
         let next = Record::next_epoch(last);
-        if self.is_same_fleet { next.max(item.record.epoch.next()) } else { next }
+        let checkpoints = item.record.machine().into_iter().flat_map(|it| &it.checkpoints);
+        let named = checkpoints
+            .filter_map(|it| it.id.rsplit_once('-')?.1.parse::<u32>().ok())
+            .map(|it| Epoch(it.into()));
+        let used = named.chain(self.is_same_fleet.then_some(item.record.epoch));
+        used.map(Epoch::next).fold(next, Epoch::max)
     }
 
     /// Makes an exported machine into one that begins a new life.

@@ -1,6 +1,8 @@
 //! A host that returns to find a machine taken hands its guest over. The oracle checks that each such checkpoint
 //! has all that the guest had, and that no restore undoes what anybody has seen.
 
+mod hard_cases;
+
 use std::slice::from_ref;
 use std::sync::Arc;
 

@@ -7,9 +7,11 @@ use tokio::sync::Semaphore;
 
 use super::Node;
 use crate::calls::{Command, Detail};
-use crate::machine::superseded::Shelved;
+use crate::machine::superseded::{Coming, Shelved};
 use crate::tuning::background::DRAIN_AT_ONCE;
-use crate::tuning::machine::{SUPERSEDED_AWAITED_FOR, UNCLAIMED_CHECK_INTERVAL};
+use crate::tuning::machine::{
+    SUPERSEDED_AWAITED_FOR, SUPERSEDED_CAPTURE_FOR, UNCLAIMED_CHECK_INTERVAL,
+};
 
 impl Node {
     /// Offers each guest that is set aside, as many at a time as a drain moves.
@@ -17,17 +19,36 @@ impl Node {
         let (machines, turns) =
             (self.local().machines.clone(), Arc::new(Semaphore::new(DRAIN_AT_ONCE)));
         loop {
-            let (shelved, node, turns) = (machines.shelf.next().await, self.clone(), turns.clone());
-            self.env().spawn(async move {
-                match node.offer(&shelved, &turns).await {
-                    Ok(()) => {
-                        let (machine, epoch) = (&shelved.name, shelved.guest.epoch);
-                        tracing::warn!(%machine, %epoch, "another host took a machine, and has kept its guest as a checkpoint");
-                        metrics::counter!("roost_guests_set_aside_total").increment(1);
-                    }
-                    Err(why) => node.local().machines.note_guest_lost(&shelved.name, why),
+            let (coming, node, turns) = (machines.shelf.next().await, self.clone(), turns.clone());
+            self.env().spawn(async move { node.hand_over(coming, &turns).await });
+        }
+    }
+
+    async fn hand_over(&self, mut coming: Coming, turns: &Semaphore) {
+        let Coming { ref name, birth, epoch, ref mut shelved, .. } = coming;
+        let offering = async {
+            let Ok(shelved) = shelved.await else { return };
+            match self.offer(&shelved, turns).await {
+                Ok(()) => {
+                    let epoch = shelved.guest.epoch;
+                    tracing::warn!(machine = %name, %epoch, "another host took a machine, and has kept its guest as a checkpoint");
+                    metrics::counter!("roost_guests_set_aside_total").increment(1);
                 }
-            });
+                Err(why) => self.local().machines.note_guest_lost(name, why),
+            }
+        };
+        // A guest may wait long behind others, for its capture, for its offer and to be read. A host that
+        // is back at the last moment has the time of one capture to say so.
+        let reminding = async {
+            loop {
+                self.env().sleep(self.env().jitter(SUPERSEDED_CAPTURE_FOR / 4)).await;
+                let _ = self.command(name.into(), Command::AwaitSuperseded { birth, epoch }).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = offering => {}
+            () = reminding => {}
         }
     }
 
@@ -36,18 +57,22 @@ impl Node {
         let env = self.env();
         let mut give_up_at = env.now() + SUPERSEDED_AWAITED_FOR;
         loop {
+            let queued_at = env.now();
             let turn = turns.acquire().await;
+            give_up_at = give_up_at + (env.now() - queued_at);
             let error = loop {
                 let (from, guest) =
                     (self.local().lease.incarnation().clone(), shelved.guest.clone().into());
-                match self
-                    .command((&shelved.name).into(), Command::KeepSuperseded { from, guest })
-                    .await
-                {
-                    Ok(report) if matches!(report.detail, Detail::Kept) => return Ok(()),
-                    Ok(_) => give_up_at = env.now() + SUPERSEDED_AWAITED_FOR,
+                let offer = Command::KeepSuperseded { from, guest };
+                let report = match self.command((&shelved.name).into(), offer).await {
+                    Ok(report) => report,
                     Err(error) => break error,
+                };
+                *self.local().machines.shelf.answered_at.lock() = env.now();
+                if matches!(report.detail, Detail::Kept) {
+                    return Ok(());
                 }
+                give_up_at = env.now() + SUPERSEDED_AWAITED_FOR;
             };
             drop(turn);
             if matches!(error.code, Code::NotFound | Code::Damaged) || env.now() >= give_up_at {

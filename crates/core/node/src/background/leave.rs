@@ -92,9 +92,12 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
         never = departure.see_all_off() => match never {},
         () = departure.until_done() => {}
     }
-    // Nothing else has the guests whose machines were taken.
-    let give_up_at = env.now() + HAND_OVER_FOR;
-    while machines.shelf.count() > 0 && env.now() < give_up_at && !stop.told.is_cancelled() {
+    // Nothing else has the guests whose machines were taken, so this lasts while their owners read them.
+    // It is cut short if sleepers are left here, which others can have only once the lease has ended.
+    let (began, is_empty) = (env.now(), machines.summary().machines == 0);
+    let since = || if is_empty { began.max(*machines.shelf.answered_at.lock()) } else { began };
+    let is_given_up = || env.now() >= since() + HAND_OVER_FOR || stop.told.is_cancelled();
+    while machines.shelf.count() > 0 && !is_given_up() {
         env.sleep(SHORT_PAUSE).await;
     }
     let (never_paused, failed) = (*departure.never_paused.lock(), machines.unsaved_while_leaving());

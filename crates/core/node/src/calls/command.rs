@@ -61,13 +61,18 @@ pub(crate) enum Command {
     ShareWithVolume {
         checkpoint: Option<String>,
     },
-    /// Keep as a checkpoint the guest that an earlier owner has set aside. This and the next are new in format 7.
+    /// Keep as a checkpoint the guest that an earlier owner has set aside. This and the next two are new in format 7.
     KeepSuperseded {
         from: Incarnation,
         guest: Box<Superseded>,
     },
     /// Let go of what has been kept for such guests for long enough. A host sends this only to itself.
     Expire,
+    /// Go on waiting for the guest of this epoch. Its host is back, and will offer it in its turn.
+    AwaitSuperseded {
+        birth: Birth,
+        epoch: Epoch,
+    },
 }
 
 tagged! {
@@ -232,7 +237,8 @@ impl Command {
             Self::Create(_) | Self::Take { .. } | Self::Release { .. } => false,
             Self::ListCheckpoints | Self::DropCheckpoint { .. } | Self::ForkCleanup(_) => false,
             Self::SetTimeout(_) | Self::Update(_) | Self::SetService(_) => false,
-            Self::AcceptGoingBack { .. } | Self::KeepSuperseded { .. } | Self::Expire => false,
+            Self::AcceptGoingBack { .. } => false,
+            Self::KeepSuperseded { .. } | Self::Expire | Self::AwaitSuperseded { .. } => false,
         }
     }
 
@@ -241,7 +247,7 @@ impl Command {
         match self {
             Self::Create(_) | Self::Take { .. } | Self::Release { .. } | Self::Kill => false,
             Self::ListCheckpoints | Self::ForkCleanup(_) => false,
-            Self::KeepSuperseded { .. } | Self::Expire => false,
+            Self::KeepSuperseded { .. } | Self::Expire | Self::AwaitSuperseded { .. } => false,
             Self::Suspend => call.is_some(),
             _ => true,
         }

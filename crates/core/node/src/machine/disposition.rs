@@ -70,7 +70,7 @@ impl Kind {
             Wake => Self::Wake,
             Create(_) | Take { .. } | ListCheckpoints => Self::Read,
             // No client is waiting for these, so they cut no start short.
-            KeepSuperseded { .. } | Expire => Self::Read,
+            KeepSuperseded { .. } | Expire | AwaitSuperseded { .. } => Self::Read,
             DropCheckpoint { .. } | Share { checkpoint: Some(_) } | ForkCleanup(_) => Self::Edit,
             Update(_) | SetService(_) | AcceptGoingBack { .. } => Self::Edit,
             SetTimeout(_) => Self::Timeout,

@@ -165,11 +165,14 @@ impl Machines {
     pub fn console(&self, name: &Name, life: Life) -> Option<roost_driver::Console> {
         let record = self.record(name).filter(|record| self.is_claimed(record))?;
         let is_of_life = |it: &Record| it.machine().is_some_and(|it| it.life().unmarked() == life);
+        let show = |printed: Option<roost_driver::Console>, exposure: &superseded::Exposure| {
+            printed.map_or(Some(Default::default()), |it| exposure.show().then_some(it))
+        };
         let inner = self.inner.lock();
         // The name may have passed to another user's machine since, so the record is looked at again.
         if let Some((dormant, _)) = inner.dormant.get(name) {
             let is_same = dormant.position == record.position && is_of_life(&record);
-            return is_same.then(|| dormant.console.clone().unwrap_or_default());
+            return is_same.then(|| show(dormant.console.clone(), &dormant.exposure))?;
         }
         let board = &inner.actors.get(name)?.status;
         board
@@ -177,7 +180,7 @@ impl Machines {
             .lock()
             .as_deref()
             .filter(|it| is_of_life(it))
-            .map(|_| board.console.copy().unwrap_or_default())
+            .and_then(|_| show(board.console.copy(), &board.exposure.lock()))
     }
 
     /// Each machine that this host owns or has yet to claim again: its name, the position of its last

@@ -15,6 +15,7 @@ use super::last_rules::LastRules;
 use super::long_calls::LongCalls;
 use super::ownership::LastCommit;
 use super::phase::{Phase, SaveStep};
+use super::superseded::Exposure;
 use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report, Transition};
 use crate::event_log::EventLog;
@@ -70,6 +71,8 @@ pub(super) struct StatusBoard {
     /// The copying that a move is waiting for, if one is.
     pub copy_ahead: Mutex<Weak<CopyAhead>>,
     pub console: Console,
+    /// That of the present ownership. Whoever reads the console has seen the machine.
+    pub exposure: Mutex<Exposure>,
 }
 
 impl StatusBoard {
@@ -85,6 +88,7 @@ impl StatusBoard {
             long_calls: LongCalls::default(),
             copy_ahead: Mutex::default(),
             console: Console::default(),
+            exposure: Mutex::default(),
         }
     }
 

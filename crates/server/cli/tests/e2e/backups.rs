@@ -68,6 +68,40 @@ async fn a_fork_with_a_copy_of_a_volume_is_exported_whole_without_its_parent() {
     succeeds(&mut on_bucket(&empty, "fsck")).await;
 }
 
+/// L1910.
+#[tokio::test]
+async fn an_imported_checkpoint_of_a_superseded_guest_does_not_have_the_id_of_a_later_one() {
+    /// Has the machine taken from the first host while that is stopped. Returns its guest's checkpoint.
+    async fn supersede(lab: &Lab, mark: u64) -> String {
+        let epoch = lab.client(0).machine("vole").await.unwrap().epoch;
+        lab.client(0).mark("vole", mark).await;
+        lab.add_host(HostSpec::default()).await.unwrap();
+        lab.acquainted().await;
+        lab.converged(1).await;
+        lab.stop_past_its_lease(0).await;
+        retried(async || lab.client(1).count("vole").await).await;
+        lab.signal(0, Signal::CONT);
+        until("its guest is kept", async || lab.times_logged(0, "has kept its guest") == 1).await;
+        format!("superseded-{epoch}")
+    }
+    let (lab, keeper, empty) = tokio::join!(Lab::start(1), Lab::start(0), Lab::start(1));
+    lab.client(0).make("vole").await;
+    // This is the epoch in which an imported machine would first run.
+    succeeds(&mut lab.cli("reboot vole")).await;
+    let imported = supersede(&lab, 1).await;
+    succeeds(&mut with_backup(&lab, &keeper, "export", "vole")).await;
+    succeeds(&mut with_backup(&empty, &keeper, "import", "")).await;
+
+    let client = empty.client(0);
+    until("the machine is known", async || client.machine("vole").await.is_ok()).await;
+    retried(async || client.wake("vole").await).await;
+    let later = supersede(&empty, 2).await;
+    for (checkpoint, mark) in [(later, 2), (imported, 1)] {
+        client.restore("vole", &checkpoint).await.unwrap();
+        client.check_mark("vole", mark).await;
+    }
+}
+
 const RING_PAGES: u64 = 64;
 
 /// The number of the last write to a ring in which write N fills page N mod its size from seed N.

@@ -53,6 +53,8 @@ pub enum Edit {
     SetMemoryAside,
     /// Begin a new epoch under this host's new lease, and change nothing else.
     Reclaim(Incarnation),
+    /// Go on waiting for the superseded guest of this epoch.
+    AwaitSuperseded(Epoch),
     /// A superseded guest has become a checkpoint.
     KeepSuperseded,
     /// Begin a new epoch from such a checkpoint, which has all that any client has seen.
@@ -184,6 +186,9 @@ impl Edit {
             Self::RollBack(None) => machine.saved = machine.saved.usable(),
             Self::ForgetMemory => machine.saved = machine.saved.without_memory(),
             Self::SetMemoryAside => set_aside::memory(machine, writer.last().epoch, now_unix_ms),
+            Self::AwaitSuperseded(epoch) => {
+                crate::machine::superseded::await_longer(machine, *epoch, now_unix_ms)
+            }
             Self::Reclaim(owner) => machine.owner = Some(owner.clone()),
             Self::AcceptGoingBack(_) | Self::Unmark | Self::KeepSuperseded => {}
             Self::None | Self::StayAsleep { .. } | Self::Release { .. } | Self::Delete => {}

@@ -49,10 +49,8 @@ impl Owner<'_> {
             Command::KeepSuperseded { from, guest } => {
                 return self.keep_superseded(from, *guest, by, reply).await;
             }
-            Command::Expire => {
-                self.drop_expired();
-                Edit::None
-            }
+            Command::Expire => self.drop_expired(),
+            Command::AwaitSuperseded { birth, epoch } => self.await_longer(birth, epoch),
             Command::Wake => return self.wake_for_call(reply).await,
             Command::Release { .. } => return self.release(by, reply).await,
             Command::Restore { .. } | Command::Delete | Command::Reboot => {

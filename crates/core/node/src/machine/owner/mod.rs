@@ -400,6 +400,7 @@ fn machine_of(record: &Record) -> &Machine {
 }
 
 fn ownership(context: &ActorContext, record: &Record) -> Arc<Ownership> {
+    *context.status.exposure.lock() = context.exposure.clone();
     Arc::new(Ownership {
         env: context.machines.env.clone(),
         claim: Mutex::new(Claim { lease: context.lease.clone(), epoch: record.epoch }),

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use roost_fence::index::Intent;
-use roost_fence::record::Checkpoint;
-use roost_types::{Code, Incarnation, Instant, LogName};
+use roost_fence::record::{Birth, Checkpoint};
+use roost_types::{Code, Epoch, Incarnation, Instant, LogName};
 
 use super::execute::answer;
 use super::{Guest, Owner, Step, machine_of};
@@ -134,6 +134,8 @@ impl Owner<'_> {
             return answer(reply, Ok(is_kept(self.report())));
         }
         self.context.exposure = Exposure::default();
+        let console = &self.context.status.console;
+        console.note(format_args!("an earlier host has returned; going on from {}", kept.id));
         let edit = Edit::TakeBack { id: kept.id.clone(), went_back: guest.went_back };
         let Ok(report) = self.roll_back(Contents::None, edit).await else { return Break(()) };
         self.spaces.unseal();
@@ -146,8 +148,14 @@ impl Owner<'_> {
         answer(reply, Ok(is_kept(report)))
     }
 
-    /// Drops the checkpoints of superseded guests that have had their time.
-    pub(super) fn drop_expired(&self) {
+    /// The entry that gives the guest of `epoch` more time, unless that was another machine's.
+    pub(super) fn await_longer(&self, birth: Birth, epoch: Epoch) -> Edit {
+        let is_its_own = machine_of(&self.record()).birth == birth;
+        if is_its_own { Edit::AwaitSuperseded(epoch) } else { Edit::None }
+    }
+
+    /// Drops the checkpoints of superseded guests that have had their time. Any entry drops the overdue guests.
+    pub(super) fn drop_expired(&self) -> Edit {
         let (record, now_unix_ms) =
             (self.record(), self.context.machines.host.parts.bucket.unix_time_ms());
         for (kept, at_unix_ms) in superseded::expiries(&machine_of(&record).checkpoints) {
@@ -155,5 +163,6 @@ impl Owner<'_> {
                 self.log_writer.submit(Contents::None, Edit::DropCheckpoint(kept.id.clone()), None);
             }
         }
+        Edit::None
     }
 }

@@ -12,6 +12,7 @@ use roost_fence::record::{Record, Resume, Snapshot};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Name, PAGE_BYTES, Platform, Task};
 
+use super::Shelved;
 use crate::calls::Superseded;
 use crate::machine::Machines;
 use crate::machine::disks::Spaces;
@@ -51,19 +52,18 @@ type Memory = (Resume, Option<Platform>);
 impl TakenGuest {
     /// Sets the guest aside, in the background.
     pub fn set_aside(self, machines: &Arc<Machines>) {
-        let (counted, name) = (machines.shelf.guests.token(), self.name.clone());
+        let birth = self.record.birth().expect("an owner's record holds a machine");
+        let to_offer = machines.shelf.expect(self.name.clone(), birth, self.record.epoch);
         let machines = machines.clone();
         machines.env.clone().spawn(async move {
-            let shelving = Box::pin(self.shelve(&machines));
-            if machines.env.timeout(SUPERSEDED_AWAITED_FOR, shelving).await.is_err() {
-                machines.note_guest_lost(&name, "its last commits were in doubt for too long");
+            if let Some(shelved) = Box::pin(self.shelve(&machines)).await {
+                drop(to_offer.send(shelved));
             }
-            drop(counted);
         });
     }
 
-    async fn shelve(mut self, machines: &Arc<Machines>) {
-        let mut memory = match std::mem::replace(&mut self.remains, Remains::Nothing) {
+    async fn shelve(mut self, machines: &Arc<Machines>) -> Option<Shelved> {
+        let memory = match std::mem::replace(&mut self.remains, Remains::Nothing) {
             Remains::Running(gate) => {
                 let memory = self.capture(machines, &gate).await;
                 gate.kill_guest().await;
@@ -72,6 +72,18 @@ impl TakenGuest {
             Remains::Captured(resume, platform) => Some((resume, platform)),
             Remains::Nothing => None,
         };
+        let (name, settling) = (self.name.clone(), self.shelve_when_settled(machines, memory));
+        machines.env.timeout(SUPERSEDED_AWAITED_FOR, settling).await.unwrap_or_else(|_| {
+            machines.note_guest_lost(&name, "its last commits were in doubt for too long");
+            None
+        })
+    }
+
+    async fn shelve_when_settled(
+        self,
+        machines: &Arc<Machines>,
+        mut memory: Option<Memory>,
+    ) -> Option<Shelved> {
         // A commit in doubt may have landed before the claim, which then keeps only what that one names.
         self.log_writer.until_settled().await;
         let record = self.later_record.lock().clone().unwrap_or(self.record);
@@ -94,7 +106,7 @@ impl TakenGuest {
                 && (&resume, spaces[0].manifest())
                     != (&machine.saved.resume, machine.saved.memory.clone());
         if !has_new_memory && !self.spaces.disk.is_dirty() {
-            return;
+            return None;
         }
         let [memory, devices, disk] = spaces.each_ref().map(Space::manifest);
         let platform = platform.flatten();
@@ -110,7 +122,7 @@ impl TakenGuest {
             must_run: self.must_run,
             unknown: Default::default(),
         };
-        machines.shelve(self.name, guest, spaces.each_ref().map(Space::freeze));
+        Some(machines.shelve(self.name, guest, spaces.each_ref().map(Space::freeze)))
     }
 
     async fn capture(

@@ -7,6 +7,7 @@
 //! old host                                  present owner
 //!                                           its claim awaits the guest, and so keeps its packs   (here)
 //! finds the machine taken
+//! says so now and then, from here on ─────► awaits the guest for longer                          (here)
 //! captures the guest, and ends it           (`capture`)
 //! offers it, until it has an answer  ─────► reads the changed pages, and commits them in steps   (`arrival`)
 //!                                           the last step makes the checkpoint `superseded-<epoch>`
@@ -29,7 +30,7 @@ use roost_types::{Code, Epoch, Error};
 pub(super) use self::arrival::{Arrival, Arrived};
 pub(super) use self::capture::{Remains, TakenGuest};
 pub(super) use self::exposure::Exposure;
-pub(crate) use self::shelf::{Shelf, Shelved};
+pub(crate) use self::shelf::{Coming, Shelf, Shelved};
 use crate::calls::Superseded;
 use crate::tuning::machine::{MAX_SUPERSEDED, SUPERSEDED_AWAITED_FOR, SUPERSEDED_KEPT_FOR};
 
@@ -40,8 +41,10 @@ pub(super) fn id_of(epoch: Epoch) -> String {
     format!("{ID_PREFIX}{epoch}")
 }
 
+/// An import gives a checkpoint a later epoch than its id names, and so makes it an ordinary one.
 fn among(all: &[Checkpoint]) -> impl DoubleEndedIterator<Item = &Checkpoint> {
-    all.iter().filter(|it| it.id.starts_with(ID_PREFIX))
+    all.iter()
+        .filter(|it| it.id.strip_prefix(ID_PREFIX).is_some_and(|n| n.parse() == Ok(it.epoch.0)))
 }
 
 /// The id of the newest such checkpoint.
@@ -66,6 +69,18 @@ pub(super) fn await_guest(claim: &mut Machine, before: &Machine, epoch: Epoch, n
 /// Lets go of the packs of the guests that have not come in time. Every entry does this.
 pub(super) fn stop_awaiting(machine: &mut Machine, now_unix_ms: u64) {
     machine.awaited.retain(|it| it.until_unix_ms > now_unix_ms);
+}
+
+/// Gives more time to the guest of `epoch`, whose host is back. That changes the record only now and then.
+///
+/// A second claim that was in doubt may have given that guest a later epoch than its host knows of.
+pub(super) fn await_longer(machine: &mut Machine, epoch: Epoch, now_unix_ms: u64) {
+    let until_unix_ms = awaited_until(now_unix_ms);
+    if let Some(awaited) = machine.awaited.iter_mut().find(|it| it.epoch >= epoch)
+        && awaited.until_unix_ms < now_unix_ms.midpoint(until_unix_ms)
+    {
+        awaited.until_unix_ms = until_unix_ms;
+    }
 }
 
 /// Returns the checkpoint that has `guest`, or None if that is awaited. It refuses any other.
@@ -127,8 +142,9 @@ mod tests {
 
     #[test]
     fn only_superseded_checkpoints_expire_after_a_week_or_behind_four_newer_ones() {
-        let made = |id: String| Checkpoint::new(id, 1000, Epoch(1), Snapshot::default());
-        let ids = ["own".to_owned()].into_iter().chain((1..=5).map(Epoch).map(id_of));
+        let made = |(id, epoch)| Checkpoint::new(id, 1000, epoch, Snapshot::default());
+        let (own, imported) = (("own".to_owned(), Epoch(1)), (id_of(Epoch(0)), Epoch(1)));
+        let ids = [own, imported].into_iter().chain((1..=5).map(Epoch).map(|it| (id_of(it), it)));
         let all = Vec::from_iter(ids.map(made));
         let dates =
             Vec::from_iter(expiries(&all).map(|(it, at_unix_ms)| (&it.id[11..], at_unix_ms)));

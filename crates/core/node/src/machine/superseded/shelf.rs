@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_chunks::Frozen;
-use roost_types::{Epoch, Name};
-use tokio::sync::{Semaphore, mpsc};
+use roost_fence::record::Birth;
+use roost_types::{Epoch, Instant, Name};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -18,14 +19,26 @@ use crate::tuning::machine::{MAX_URGENT_FLUSH_PAGES, SUPERSEDED_PIECE_PAGES};
 pub(crate) struct Shelf {
     /// The memory, device state and root disk of each guest that is on offer.
     pages: Mutex<BTreeMap<(Name, Epoch), [Frozen; 3]>>,
-    to_offer: mpsc::UnboundedSender<Shelved>,
-    unoffered: tokio::sync::Mutex<mpsc::UnboundedReceiver<Shelved>>,
+    to_offer: mpsc::UnboundedSender<Coming>,
+    unoffered: tokio::sync::Mutex<mpsc::UnboundedReceiver<Coming>>,
     /// Each guest holds a token, from when its machine is found taken until it is kept or lost.
-    pub(super) guests: TaskTracker,
+    guests: TaskTracker,
     /// A guest and its copy exist together for a moment, so they are captured one at a time.
     pub(super) capturing: tokio::sync::Mutex<()>,
     /// The pages of other hosts' guests that this one may have read and not committed.
     pub(super) room: Semaphore,
+    /// When an owner last answered an offer.
+    pub answered_at: Mutex<Instant>,
+}
+
+/// A guest whose machine has been found taken.
+pub(crate) struct Coming {
+    pub name: Name,
+    pub birth: Birth,
+    pub epoch: Epoch,
+    /// Has it once it is captured, unless there is nothing to hand over.
+    pub shelved: oneshot::Receiver<Shelved>,
+    _counted: TaskTrackerToken,
 }
 
 /// A guest that is on offer until this is dropped.
@@ -33,7 +46,6 @@ pub(crate) struct Shelved {
     pub name: Name,
     pub guest: Superseded,
     machines: Arc<Machines>,
-    _counted: TaskTrackerToken,
 }
 
 impl Default for Shelf {
@@ -45,6 +57,7 @@ impl Default for Shelf {
             unoffered: unoffered.into(),
             guests: TaskTracker::new(),
             capturing: Default::default(),
+            answered_at: Mutex::default(),
             room: Semaphore::new(MAX_URGENT_FLUSH_PAGES),
         }
     }
@@ -56,8 +69,20 @@ impl Shelf {
         self.guests.len()
     }
 
-    /// The next guest that is ready to be offered.
-    pub async fn next(&self) -> Shelved {
+    /// Notes a guest that has yet to be captured, and returns where to send it then.
+    pub(super) fn expect(
+        &self,
+        name: Name,
+        birth: Birth,
+        epoch: Epoch,
+    ) -> oneshot::Sender<Shelved> {
+        let ((sender, shelved), _counted) = (oneshot::channel(), self.guests.token());
+        drop(self.to_offer.send(Coming { name, birth, epoch, shelved, _counted }));
+        sender
+    }
+
+    /// The next guest that is to be offered.
+    pub async fn next(&self) -> Coming {
         self.unoffered.lock().await.recv().await.expect("the shelf has a sender")
     }
 
@@ -73,15 +98,14 @@ impl Shelf {
 }
 
 impl Machines {
-    pub(super) fn shelve(self: &Arc<Self>, name: Name, guest: Superseded, pages: [Frozen; 3]) {
-        let (shelf, machines) = (&self.shelf, self.clone());
-        shelf.pages.lock().insert((name.clone(), guest.epoch), pages);
-        drop(shelf.to_offer.send(Shelved {
-            name,
-            guest,
-            machines,
-            _counted: shelf.guests.token(),
-        }));
+    pub(super) fn shelve(
+        self: &Arc<Self>,
+        name: Name,
+        guest: Superseded,
+        pages: [Frozen; 3],
+    ) -> Shelved {
+        self.shelf.pages.lock().insert((name.clone(), guest.epoch), pages);
+        Shelved { name, guest, machines: self.clone() }
     }
 
     /// Records a guest or an unsaved sleep that is lost, because another host has its machine.
