@@ -53,4 +53,4 @@ Beside ten that had stalled, 512 KiB took 0.21 s with `TCP_QUICKACK` after each 
 
 ## What is not counted
 
-The kernel's queue of a watcher whose client reads nothing, the paths that a recursive watcher knows, the names of one long listing, and the arguments of running commands.
+The kernel's queue of each watcher ([L1962](../bugs/L1962-lagging-watchers-kill-a-program.md)), the paths that a recursive watcher knows, and the names of one long listing while it runs.

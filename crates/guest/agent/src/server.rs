@@ -213,7 +213,11 @@ impl Agent {
                 reports.begin_stream(headers, streamed(headers, events, idle))
             }
             "Acknowledge" => json(&commands.acknowledge(self.unary(body).await?)?),
-            "List" => self.unary::<Empty>(body).await.map(|_| json(&commands.list()))?,
+            "List" => {
+                self.unary::<Empty>(body).await?;
+                let (length, pieces) = commands.list(connection.window.clone());
+                in_pieces(JSON_TYPE, length, pieces)
+            }
             "Update" => json(&commands.resize(self.unary(body).await?)?),
             "SendSignal" => json(&commands.signal(self.unary(body).await?)?),
             "Kill" => json(&commands.kill(self.unary(body).await?)?),

@@ -3,6 +3,7 @@
 
 mod clients;
 mod deadlines;
+mod description;
 mod drain;
 mod input;
 mod output_log;
@@ -17,6 +18,7 @@ use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -32,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::clients::{Arrival, Clients, Name, Predecessor};
 use self::deadlines::Deadlines;
+use self::description::Description;
 use self::drain::{Drain, Late, unread_by_filters};
 use self::input::Inlet;
 use self::output_log::{OutputLog, Reader};
@@ -42,11 +45,12 @@ use crate::connection::Connection;
 use crate::guessing::Heard;
 use crate::protocol::process::{
     Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Listed, Place, Reading, Resize,
-    Running, Select, SendSignal, Signal, Start, Which,
+    Select, SendSignal, Signal, Start, Which,
 };
 use crate::protocol::{Code, Empty, RpcError};
 use crate::spool::{Room, Spool};
 use crate::tuning::{KILL_TIMEOUT, MAX_ENDED, MAX_RUNNING};
+use crate::window::Window;
 use roost_init::accounts::User;
 
 #[cfg_attr(test, derive(Default))]
@@ -57,7 +61,9 @@ pub struct Commands {
 }
 
 struct Command {
-    listed: Listed,
+    pid: u32,
+    tag: Option<String>,
+    description: Description,
     output_log: OutputLog,
     /// Where the agent's own remarks go among the output.
     remarks: Channel,
@@ -96,8 +102,11 @@ impl Commands {
         let (child, pipes, cgroup) = spawn(&start, user, environment)?;
         let pid = child.id().expect("it has not been waited for");
         let which = start.tag.clone().map_or(Which::Pid(pid), Which::Tag);
+        let listed = Listed { config: start.process, pid, tag: start.tag };
         let command = Arc::new(Command {
-            listed: Listed { config: start.process, pid, tag: start.tag },
+            pid,
+            description: Description::new(&self.room, &listed),
+            tag: listed.tag,
             output_log: OutputLog::new(&self.room),
             remarks: if start.pty.is_some() { Channel::Pty } else { Channel::Stderr },
             input_inode: pipes.input.as_ref().and_then(Pipe::inode),
@@ -120,7 +129,7 @@ impl Commands {
         let events = command.events(reader, 0, start.reading, deadline);
         self.known.lock().push_back(command.clone());
         tokio::spawn(async move {
-            command.attend(child, pipes.outputs).await;
+            tokio::join!(command.description.settle(), command.attend(child, pipes.outputs));
             drop(awake);
         });
         Ok(events)
@@ -192,10 +201,11 @@ impl Commands {
         Ok(Empty {})
     }
 
-    pub fn list(&self) -> Running {
+    /// The length of the answer to `List`, and its bytes.
+    pub fn list(&self, window: Window) -> (u64, impl Stream<Item = io::Result<Bytes>> + use<>) {
         let commands = self.known.lock();
         let running = commands.iter().filter(|command| !command.exited.is_cancelled());
-        Running { processes: running.map(|command| command.listed.clone()).collect() }
+        description::list(running.map(|command| command.description.clone()).collect(), window)
     }
 
     pub fn signal(&self, SendSignal { process, signal }: SendSignal) -> Result<Empty, RpcError> {
@@ -263,8 +273,8 @@ impl Commands {
         fits: impl Fn(&Command) -> bool,
     ) -> Result<Arc<Command>, RpcError> {
         let is_meant = |command: &&Arc<Command>| match which {
-            Which::Pid(pid) => command.listed.pid == *pid,
-            Which::Tag(tag) => command.listed.tag.as_ref() == Some(tag),
+            Which::Pid(pid) => command.pid == *pid,
+            Which::Tag(tag) => command.tag.as_ref() == Some(tag),
         };
         let found =
             self.known.lock().iter().rfind(is_meant).filter(|command| fits(command)).cloned();
@@ -312,7 +322,7 @@ impl Command {
     }
 
     fn signal_group(&self, signal: process::Signal) -> Result<(), RpcError> {
-        let pid = self.listed.pid;
+        let pid = self.pid;
         let group = Pid::from_raw(pid.cast_signed()).expect("a process id is positive");
         process::kill_process_group(group, signal).map_err(|error| RpcError::of(pid, error))
     }
@@ -349,7 +359,7 @@ impl Command {
         deadline: Option<Instant>,
     ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
         let Reader { offset, dropped, .. } = reader;
-        let (pid, has_timeout) = (self.listed.pid, self.due.is_some());
+        let (pid, has_timeout) = (self.pid, self.due.is_some());
         let start = Event::Start { pid, offset, checksum: Some(checksum), dropped, has_timeout };
         // E2B's SDKs would take no notice of `dropped`.
         let remark = (dropped > 0 && reading == Reading::Silent).then(|| {

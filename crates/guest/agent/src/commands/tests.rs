@@ -18,8 +18,11 @@ fn add(commands: &Commands, pid: u32) -> Arc<Command> {
 
 fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Command> {
     let config = serde_json::from_str(r#"{"cmd": "true"}"#).unwrap();
+    let listed = Listed { config, pid, tag: Some(pid.to_string()) };
     let command = Arc::new(Command {
-        listed: Listed { config, pid, tag: Some(pid.to_string()) },
+        pid,
+        description: Description::new(&commands.room, &listed),
+        tag: listed.tag,
         output_log: OutputLog::new(&commands.room),
         remarks: Channel::Stderr,
         input: Inlet::new(input),

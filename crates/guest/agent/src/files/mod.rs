@@ -179,6 +179,18 @@ struct Child {
     level: u32,
 }
 
+impl Drop for Unseen {
+    /// The allocator would keep the names' memory for this thread, and the next listing may have another.
+    #[allow(unsafe_code)]
+    fn drop(&mut self) {
+        if self.turn.is_some() {
+            self.children = Vec::new();
+            // SAFETY: it only gives free memory back to the kernel.
+            unsafe { libc::malloc_trim(0) };
+        }
+    }
+}
+
 impl Unseen {
     /// Adds what a directory holds, each with `level`.
     fn add(&mut self, user: &User, directory: &Path, level: u32) -> io::Result<()> {

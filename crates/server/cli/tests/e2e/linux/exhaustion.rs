@@ -130,6 +130,18 @@ async fn hundreds_of_calls_on_the_agent_and_a_huge_one_leave_a_program_its_memor
 }
 
 #[tokio::test]
+async fn the_agent_does_not_keep_long_arguments_in_memory() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    for _ in 0..16 {
+        succeeds(script(&lab, "", "true").args(vec!["x".repeat(100_000); 10])).await;
+    }
+    let heap = "sed -n 's/^anon //p' /sys/fs/cgroup/machine/agent/memory.stat";
+    let bytes: u64 = lab.sh("vole", heap).await.parse().unwrap();
+    assert!(bytes < 10 << 20, "the agent keeps {bytes} bytes");
+}
+
+#[tokio::test]
 async fn only_the_agent_is_protected_and_it_comes_back_if_it_is_killed() {
     let lab = Lab::with_linux(1).await;
     // With more memory than its image, the machine boots.

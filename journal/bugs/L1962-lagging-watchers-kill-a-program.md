@@ -1,0 +1,39 @@
+# L1962. Many watchers of a busy directory get a guest's program killed
+
+**State:** open
+
+**Found by:** a separate test of [the stated limits](../decisions/stated-limits.md), as K8. It is what [L58](L58-unread-changes-fill-a-guest.md) had left.
+
+## How it shows
+
+Each case ran once, in an emulated guest of 256 MiB with one processor. All the watchers were on one directory, and nobody polled them.
+
+| Watchers | Files | Bytes in a name | The program's MiB | The agent's peak, in MiB | The program |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 8,000, by `xargs touch` | 243 | 120 | not read | lived |
+| 40 | 17,000, by `xargs touch` | 25 | 110 | 39 | lived |
+| 61 | 8,000, by a shell's loop | 244 | 110 | 52 | lived |
+| 61 | up to 17,000, by `xargs touch` | 245 | 110 | 163 | was killed |
+| 64 | 1,250, by `xargs touch` | 243 | 120 | not read | was killed |
+
+The agent lived, and the machine went on answering.
+
+## Cause
+
+The kernel queues up to 16,384 events for each watcher, and charges them to the agent. A program can make events faster than the agent takes in one copy
+for each watcher. In the fourth case the kernel held 150 MB for it.
+
+## What was considered
+
+None of these was built.
+
+| Option | Why not, or not yet |
+| --- | --- |
+| Lower `fs.inotify.max_queued_events`. | It binds the guest's own programs too, and one watcher alone would have gaps that it now has not. |
+| Give the agent more of the processor. | It bounds nothing while the agent waits for the disk, and any transfer could then starve the commands. |
+| Give all watchers one queue in the kernel. | This is the likeliest fix, since that queue takes 8 MiB at most. The watchers would have to share the kernel's watches, and its overflows. |
+
+## Known issue
+
+Dozens of E2B's watchers on a directory in which files change quickly can use up a small guest's memory, so that its largest program is killed. `roost logs` names that program.
+Stop the watchers that you no longer need. `testing/blackbox/known-bugs/run L1962` shows it.
