@@ -96,7 +96,7 @@ These rows come from reading the bugs' files and today's documents. Nothing was 
 ## The last nineteen
 
 Until format 7 these had only been read. Those that could be a loss, a wrong answer or a hang have now been tried. Unless its row says otherwise, each ran once on real processes,
-with a debug build of `93ab7d70` on a busy computer, so the times are rough. Linux guests were emulated, and had 256 MiB.
+with a debug build from just after `1f6fff3e`, on a busy computer, so the times are rough. Linux guests were emulated, and had 256 MiB.
 
 | Id | The limit | Outcome |
 | --- | --- | --- |
