@@ -20,8 +20,10 @@ They are kept in a spool, which goes to the root disk unless there is room to sp
 
 ## Tests
 
-- `large_commands_leave_their_room_to_output_and_are_listed_whole`, in `roost-agent`
-- `linux::exhaustion::the_agent_does_not_keep_long_arguments_in_memory`. Its steps, run by hand without the fix, left the agent with 18 MB.
+- `large_commands_leave_their_room_to_output_and_are_listed_whole`, in `roost-agent`. It fails if the spool is left in memory.
+- `linux::exhaustion::the_agent_does_not_keep_long_arguments_in_memory`. Its steps, run by hand, left the agent with 18 MB without the fix and 6 MB with it.
+
+With the fix the program lived beside 60 such commands, and `List` gave all their variables.
 
 ## Cost
 

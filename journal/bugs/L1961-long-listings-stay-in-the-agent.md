@@ -7,7 +7,7 @@
 ## How it showed
 
 In an emulated guest of 256 MiB, a directory of 49,000 names of 245 bytes was listed three times at once. The listings were whole, but afterwards the agent
-still had 45 MB, against a reserve of 14. Nothing was killed in that run. The agent has eight threads for files, and by reading each could have kept as much.
+still had 45 MB, against a reserve of 14. Nothing was killed in that run. The agent has eight threads for files, and each can keep a listing's worth.
 
 ## Cause
 
@@ -19,8 +19,9 @@ A long listing gives its memory back to the kernel before the next has its turn 
 
 ## Tests
 
-None is in the suite, since the three listings take minutes under emulation. AFTERLIST
+None is in the suite, since the three listings take minutes under emulation. Outside a guest, the agent's code listed such a directory on four threads in turn.
+The process was left with 78 MiB without the fix, and with 5 MiB with it. The fix has not been run in a guest.
 
 ## Cost
 
-One listing's names, up to about 15 MB, are still not counted while it runs.
+One listing's names, up to about 20 MB, are still not counted while it runs.
