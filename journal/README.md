@@ -58,6 +58,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [The soak](runs/soak.md) | Half an hour of churn, to see whether anything grows without end. |
 | [Breaking the recovery point](runs/breaking-the-recovery-point.md) | The recovery point, the lease clock, shortages and the fleet's processor, checked separately. |
 | [Breaking tokens, lists and documents](runs/breaking-tokens-and-lists.md) | Format 7 beside `51536816` on real processes, and a judgement of the tests that changed with it. |
+| [Breaking supplied boots](runs/breaking-supplied-boots.md) | The init and kernel that hosts supply, and the fixes of builds, checked separately. |
 | [Breaking format 6](runs/breaking-format-6.md) | Uploads, upgrades, leaving, relays and `force` on real processes, checked separately. |
 | [Breaking the hand-over of superseded guests](runs/breaking-superseded-guests.md) | Stopped hosts, imports, queues, exits and a mixed fleet, checked separately. |
 

@@ -4,6 +4,10 @@
 
 **Found by:** a separate test of the fix for S1550, of which this is the rest.
 
+**Attacked:** yes
+
+A file that a loop device held was still found (S1951).
+
 ## How it showed
 
 One step wrote a key and removed it. A later one made a swap file with `fallocate`. A project made a machine of the operator's image, and read the key from `/dev/vda`.

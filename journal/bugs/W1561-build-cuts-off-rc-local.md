@@ -4,6 +4,10 @@
 
 **Found by:** looking for the rest of W1560, which a separate test of image builds found.
 
+**Attacked:** yes
+
+The script ran once in new machines of both sizes and on hosts of both builds, and not again in a fork.
+
 ## How it showed
 
 An image's `rc.local` fills a data directory if that is missing. One stage copied the script in, and the next had a `RUN`. The build succeeded.

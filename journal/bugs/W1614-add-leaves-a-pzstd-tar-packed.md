@@ -4,6 +4,10 @@
 
 **Found by:** a separate test of the fix for W1554, of which this is the rest.
 
+**Attacked:** yes
+
+Odd frames held, and a damaged file did not (W1950).
+
 ## How it showed
 
 A `.tar.zst` that `pzstd` had made was copied as it was, and the build succeeded with no warning. So was a tar file of another name that `zstd --long=31` had made from a pipe.

@@ -10,6 +10,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 
 use anyhow::Context;
+use rustix::fs::StatVfs;
 use rustix::mount::{MountFlags, mount_bind};
 
 use crate::protocol::{MTU, Offer, SUPPLIES_PORT};
@@ -57,9 +58,7 @@ fn receive(offer: Offer, listener: &TcpListener) -> anyhow::Result<&'static str>
     archive.set_preserve_mtime(false);
     let _ = fs::remove_file(STAMP).and_then(|()| File::open(STORED)?.sync_all());
     let _ = fs::remove_dir_all(STORED);
-    let disk = rustix::fs::statvfs("/")?;
-    // Each file takes whole blocks, and the machine must be left some room.
-    if disk.f_bavail * disk.f_frsize < 2 * offer.bytes || fs::create_dir_all(STORED).is_err() {
+    if !has_room(&rustix::fs::statvfs("/")?, offer) || fs::create_dir_all(STORED).is_err() {
         mount("tmpfs", "tmpfs", IN_MEMORY, MountFlags::NOSUID, c"mode=755,size=100%")?;
         return Ok(archive.unpack(IN_MEMORY).map(|()| IN_MEMORY)?);
     }
@@ -72,4 +71,28 @@ fn receive(offer: Offer, listener: &TcpListener) -> anyhow::Result<&'static str>
         }
     };
     Ok(std::thread::Builder::new().spawn(stamp).map(|_| STORED)?)
+}
+
+/// Each file takes whole blocks and an inode, and the machine must be left some of both.
+fn has_room(disk: &StatVfs, offer: Offer) -> bool {
+    let blocks = offer.bytes / disk.f_frsize;
+    disk.f_bavail >= 2 * blocks && disk.f_favail >= blocks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// W1952.
+    #[test]
+    fn a_disk_that_is_short_of_blocks_or_of_inodes_has_no_room() {
+        let fits = |f_bavail, f_favail| {
+            let any = rustix::fs::statvfs("/").unwrap();
+            let offer = Offer { kernel: 1, bytes: 18 << 20 };
+            has_room(&StatVfs { f_bavail, f_favail, f_frsize: 4096, ..any }, offer)
+        };
+        assert!(fits(20_000, 10_000));
+        assert!(!fits(5_000, 10_000));
+        assert!(!fits(20_000, 1_000));
+    }
 }

@@ -1,5 +1,6 @@
 //! Finds the blocks of a root disk's ext4 filesystem that may still hold the files that were removed:
-//! those that are free, and those that `fallocate` has reserved and nothing has written.
+//! those that are free, those that `fallocate` has reserved and nothing has written, and those of a
+//! removed file that something still holds open, such as a loop device.
 //!
 //! A disk has no discard, so its bitmaps are read here. They are exact only while the journal is empty,
 //! as it is in a frozen filesystem. The offsets are those of Linux's `fs/ext4/ext4.h`.
@@ -87,7 +88,7 @@ impl<'a> Frozen<'a> {
     }
 
     /// The pages of the disk that may have been written and hold no data: the free blocks of `group`, and
-    /// those that its inodes have reserved. Each list is in order, and is no longer than a group.
+    /// those that its inodes have reserved, or keep though they have no name. Each list is in order, and is no longer than a group.
     pub async fn unused_pages(
         &mut self,
         group: u64,
@@ -134,22 +135,31 @@ impl<'a> Frozen<'a> {
                 }
                 let inode = &table[(index % per_block) as usize * self.inode_bytes..];
                 if number(inode, 0x20, 4) & HAS_EXTENTS != 0 {
-                    self.walk(inode[ROOT_NODE].into(), &mut reserved).await?;
+                    let is_removed = number(inode, 0x1a, 2) == 0;
+                    self.walk(inode[ROOT_NODE].into(), is_removed, &mut reserved).await?;
                 }
             }
         }
         Ok(reserved)
     }
 
-    /// Adds the pages of the unwritten extents in the tree that begins with `node`.
-    async fn walk(&mut self, mut node: Vec<u8>, found: &mut Vec<Range<u64>>) -> anyhow::Result<()> {
+    /// Adds the pages of the unwritten extents in the tree that begins with `node`, or all if it `is_removed`.
+    async fn walk(
+        &mut self,
+        mut node: Vec<u8>,
+        is_removed: bool,
+        found: &mut Vec<Range<u64>>,
+    ) -> anyhow::Result<()> {
         let mut unread = Vec::new();
         loop {
             let (entries, is_leaf) = (number(&node, 2, 2) as usize, number(&node, 6, 2) == 0);
             ensure!(number(&node, 0, 2) == NODE_MAGIC, DAMAGED);
             for entry in node.as_chunks::<ENTRY_BYTES>().0[1..].iter().take(entries) {
-                let blocks =
-                    if is_leaf { number(entry, 4, 2).saturating_sub(UNWRITTEN) } else { 1 };
+                let blocks = match number(entry, 4, 2) {
+                    _ if !is_leaf => 1,
+                    length @ ..=UNWRITTEN if is_removed => length,
+                    length => length.saturating_sub(UNWRITTEN),
+                };
                 self.unclaimed_blocks =
                     self.unclaimed_blocks.checked_sub(blocks).context(DAMAGED)?;
                 if !is_leaf {
@@ -213,16 +223,18 @@ mod tests {
         }
     }
 
-    /// `sparse` has so many extents that its tree has a second level.
+    /// `sparse` has so many extents that its tree has a second level. `held` is removed and still open.
     const MAKE: &str = r#"set -e; PATH=$PATH:/usr/sbin:/sbin
         yes removed | head -c 4000000 >removed; yes kept | head -c 409600 >kept
+        head -c 40960 removed >held
         mke2fs -q -t ext4 -b 4096 disk 32M
-        { printf '%s\n' 'write kept kept' 'write removed removed' 'rm removed' 'write /dev/null swap' \
+        { printf '%s\n' 'write kept kept' 'write held held' 'unlink held' 'sif <13> links_count 0' \
+            'write removed removed' 'rm removed' 'write /dev/null swap' \
             'fallocate swap 0 299' 'write /dev/null sparse'
           for at in $(seq 0 40 760); do echo "fallocate sparse $at $((at + 19))"; done
         } | debugfs -w disk >/dev/null 2>&1"#;
 
-    /// S1613.
+    /// S1613 and S1951.
     #[tokio::test]
     async fn a_removed_files_blocks_are_found_though_fallocate_has_reserved_them() {
         let folder = tempfile::tempdir().unwrap();
@@ -243,6 +255,6 @@ mod tests {
         let (removed, kept) = (holding(b"removed\n"), holding(b"kept\n"));
         assert!(removed.len() > 900 && removed.is_subset(&unused));
         assert!(kept.len() == 100 && kept.is_disjoint(&unused));
-        assert_eq!(lists[1..].concat().len(), 300 + 20 * 20);
+        assert_eq!(lists[1..].concat().len(), 10 + 300 + 20 * 20);
     }
 }

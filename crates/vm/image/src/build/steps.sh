@@ -290,8 +290,13 @@ prints_tar() {
     ((stated == sum || stated == signed))
 }
 
-# BusyBox's `xzcat` lacks the filters for programs, and large dictionaries.
-any_xzcat() {
+# BusyBox's own `zcat` exits with 0 though the file is damaged.
+zcat() {
+    gunzip -c "$1"
+}
+
+# BusyBox's own `xzcat` skips the usual checksum, and lacks the filters for programs and large dictionaries.
+xzcat() {
     /.roost/archive unxz "$1"
 }
 
@@ -303,7 +308,7 @@ zstdcat() {
 # files in, and does not list, are added to `unlisted`.
 unpack() {
     local reader path
-    for reader in zcat bzcat xzcat any_xzcat zstdcat cat; do
+    for reader in zcat bzcat xzcat zstdcat cat; do
         prints_tar $reader "$source" || continue
         mkdir "$source.unpacked"
         # Only a directory that is not listed keeps the mode that this mask gives it.
@@ -320,7 +325,7 @@ unpack() {
             fail "cannot unpack ${source##*/}: it is damaged, or its window is over 128 MiB; COPY takes it as it is"
         ;;
     ' fd 37 7a 58')
-        [[ ! $source =~ \.(tar\.xz|txz)$ ]] || xzcat "$source" &>/dev/null || any_xzcat "$source" &>/dev/null ||
+        [[ ! $source =~ \.(tar\.xz|txz)$ ]] || xzcat "$source" &>/dev/null ||
             fail "cannot unpack ${source##*/}: it is damaged"
         ;;
     esac

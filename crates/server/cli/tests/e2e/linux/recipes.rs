@@ -268,12 +268,15 @@ async fn a_build_finds_an_account_on_a_last_line_that_has_no_newline() {
 
 /// `packed` is a zstd frame with one block that is not compressed, of a tar file's 10,240 bytes. As from
 /// `pzstd`, a frame that is to be skipped comes first (W1614). `wide` has a window of 2 GiB.
+/// Only the checksums of `bad.gz` and `bad.xz` show that a byte of their file has changed (W1950).
 const ARCHIVES: &str = r"mkdir tree; seq 1000 >tree/file
     tar --format=v7 -czf old.tgz tree; tar -c tree | xz --x86 --lzma2 >filtered
     xz --x86 --lzma2 <tree/file >text.xz; head -c 40 filtered >cut.tar.xz
     frame() { printf '\050\265\057\375\000\070\001\100\001'; head -c 10240; }
     { printf '\120\052\115\030\1\0\0\0-'; tar -c tree | frame; } >packed
-    { printf '\050\265\057\375\000\250\001\100\001'; tar -c tree; } >wide; seq 9999 | frame >text.zst";
+    { printf '\050\265\057\375\000\250\001\100\001'; tar -c tree; } >wide; seq 9999 | frame >text.zst
+    head -c 300000 /dev/urandom >noise; tar -czf bad.gz noise; tar -cJf bad.xz noise
+    for bad in bad.*; do printf changed | dd of=$bad bs=1 seek=20000 conv=notrunc status=none; done";
 
 #[tokio::test]
 async fn add_tells_a_tar_file_by_its_contents_and_never_leaves_one_packed() {
@@ -285,7 +288,12 @@ async fn add_tells_a_tar_file_by_its_contents_and_never_leaves_one_packed() {
         ("cat /a/tree/file /b/tree/file /c/tree/file | wc -l", "3000"),
     ];
     assert_shows(&lab, &table).await;
-    for (file, expected) in [("wide", "its window is over"), ("cut.tar.xz", "it is damaged")] {
+    for (file, expected) in [
+        ("wide", "its window is over"),
+        ("cut.tar.xz", "it is damaged"),
+        ("bad.gz", "crc error"),
+        ("bad.xz", "checksum"),
+    ] {
         let complaint = fails(&mut build(&lab, &format!("ADD {file} /"), "")).await;
         assert!(complaint.contains(expected), "{complaint}");
     }
