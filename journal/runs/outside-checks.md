@@ -830,3 +830,43 @@ running guest again. With that mended, 29 of 31 runs held, each with about 250,0
   had missed this, because other guests of that host were killed meanwhile. It now goes by the process, and the record holds.
 - **`disk-moment`, on one machine.** A flush overlapped a request that writes two runs of pages, and saved the disk between them. After a crash the machine booted from that
   moment. The checker takes a request's writes to be one.
+
+## Format 7, from `8b0bf024` to `1f6fff3e`
+
+Four mixes were chosen for the gate, and run on fresh seeds, with two cores each. Builds and other tests shared those cores, and the load average was 70 to 150.
+**Every run held,** and the longest took 190 s. Linux guests were emulated.
+
+| Build | `small-crashes` | `rolling-crashes` | `projects` | `access` | Others |
+| --- | --- | --- | --- | --- | --- |
+| `8b0bf024`, release | 9 | 8 | 8 | 12 | |
+| `7bcaa2f5` just before it landed, debug | 5 | 4 | 4 | 7 | `silent` 214206221 |
+| about `d91b911f`, debug | 1 | 1 | 1 | 1 | `saves` 455426370 |
+| `1f6fff3e`, debug | 3 | 3 | 1 | 1 | `silent` 332662860, `saves` 602505222, `linux` 798744137 |
+| A debug build of no commit, from the work on `45797df2` | 1 | | 1 | 1 | `silent` 356734951 |
+
+Several hundred tries before these never began, because the copy of the check that made them lacked `rig.py`. The other mixes were not run.
+
+- **The judge now knows `set-aside`.** In the first run of `silent`, 23 guests had to become checkpoints and did, and 15 epochs began from one. `selftest.py` caught 42 of 42 spoilings of that history.
+  It does not demand that a guest which nobody has seen is restored by itself.
+- **Two checks had stopped in silence.** `GET /v1/hosts?limit=` now gets 400, so `slot-limit` and the hosts' counts went unjudged. The call is mended, and any 400 from the API is a breach in `run.py`.
+  Only the last two runs of each of its two mixes, the second of `silent` and the last row have that change.
+
+### Records at peak
+
+| Build | Load | Result |
+| --- | --- | --- |
+| `7bcaa2f5`, `1f6fff3e` | A separate checker's probes on six hosts, at about 380 requests a second, through 27 and 30 crashes and moves and a wipe | All 355,608 and 360,734 checks held. |
+| `8b0bf024` | Its mix `moves` | All 365,770 checks held. |
+| `8b0bf024` | Its mix `tight` | **Two reports** of `idempotency`. Each is a fork that got 507 while a try with the same key was under way, and then got 201. That is lawful, and the guide now says so. |
+| `8b0bf024` | `scripts/bench --parents 6 --heap-mb 16`, with a kill, the loss of a zone and half of a rolling restart, which was ended by hand | None of 12,866 answers was wrong. 21 times a machine went back, each after its own host's crash and by under 8 s. 9,983 calls went unserved, as the fleet stayed swamped (P1860, P1861). |
+| `1f6fff3e` | The same, with a kill | None of 5,289 answers was wrong. Four of the killed host's machines went back, by under 2 s. 48 calls went unserved. |
+
+A second judge, which was told nothing of the faults, checked the benchmark's records. On the first, the benchmark's own judge reported three wrong digests, by its own error: it guessed what one crash had lost
+from the answers before the next crash alone. It now goes by all later answers.
+
+The separate checker had two faults, and both were mended.
+
+- It allowed 12 s after a wipe. It now adds what `--ride-out-s` has above its default, only where every host died at once. That ends the 19 reports of `all-answer` that it gave on this run of `tight`.
+- It found the write before a new epoch by the time of its answer. It now takes the last of the earlier epoch. With one answer delayed in a record, it used to report `disk-flushed`, and no longer does. It still catches seven planted losses of seven.
+
+The report on `idle-sleep` in [the closing check](closing-check.md) did not recur in 229 checks, and **is still untraced.** A guess that moves or restores start the idle timeout again was tried, and is wrong: they leave the machine asleep.
