@@ -5,10 +5,10 @@ Linux guests were emulated.
 
 ## What broke
 
-| Bug | How it was shown, on real processes unless it says otherwise |
+| Bug | On real processes |
 | --- | --- |
 | [L1910](../bugs/L1910-imported-checkpoint-is-restored-unasked.md) | An imported machine went back, unasked, to a checkpoint of its old fleet, and lost a flushed write. |
-| [L1911](../bugs/L1911-queued-guest-is-no-longer-awaited.md) | It was shown in the simulator, with ten guests that took 100 s each to capture. |
+| [L1911](../bugs/L1911-queued-guest-is-no-longer-awaited.md) | A host returned within seconds, and the owners' uploads were refused for 730 s. 9 of 108 guests were lost, and with the fix none of 110. |
 | [W1912](../bugs/W1912-console-that-was-read-is-undone.md) | A line that `roost logs` had shown was undone. |
 | [L1913](../bugs/L1913-exit-cuts-a-hand-over-short.md) | A host got SIGTERM as it returned, and the owners' uploads were refused for 50 s. It exited after 31 s, and 8 of 72 guests were lost. |
 
