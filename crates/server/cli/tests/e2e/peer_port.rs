@@ -18,7 +18,7 @@ async fn drain_call(lab: &Lab) -> Vec<u8> {
     let IncarnationId(run) = lease.rsplit('/').next().unwrap().parse().unwrap();
     let group = |at: u32| (run >> at) as u8 & 127 | u8::from(run >> at > 127) << 7;
     let groups = (0..=run.ilog2()).step_by(7).map(group);
-    [8, 0].into_iter().chain(groups).chain([0, 2, 1]).collect()
+    [9, 0].into_iter().chain(groups).chain([0, 2, 1]).collect()
 }
 
 async fn dropped(client: &Client, kind: &str) -> usize {
