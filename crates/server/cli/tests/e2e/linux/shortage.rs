@@ -4,6 +4,7 @@ mod delegated;
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use super::*;
 
@@ -47,6 +48,16 @@ impl Group {
         let counts = stat.lines().filter_map(|line| line.split_once(' '));
         let used = counts.filter(|(name, _)| ["anon", "shmem", "kernel"].contains(name));
         used.map(|(_, bytes)| bytes.parse::<u64>().unwrap()).sum::<u64>() >> 20
+    }
+
+    /// The same, once the host has given back the buffers of its last commit.
+    async fn settled_mib(&self) -> u64 {
+        let mut least = u64::MAX;
+        for _ in 0..15 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            least = least.min(self.used_mib());
+        }
+        least
     }
 
     fn has_killed(&self) -> bool {
@@ -127,15 +138,23 @@ async fn a_guest_that_grows_past_its_hosts_memory_is_put_to_sleep_and_its_neighb
         lab.sh(name, &format!("echo {name} >/dev/shm/name")).await;
     }
     lab.sh("neighbour", "dd if=/dev/zero of=/dev/shm/zeros bs=1M count=250").await;
-    // The grower has 100 MiB before the reserve, and wants 300 that do not compress.
-    let used_mib = group.used_mib();
+    for name in ["neighbour", "grower"] {
+        retried(async || client.flush(name).await).await;
+    }
+    // The grower has 100 MiB before the reserve, and wants 350 that do not compress.
+    let used_mib = group.settled_mib().await;
     limit(used_mib + used_mib / 15 + 100);
-    let grow = "dd if=/dev/urandom of=/dev/shm/noise bs=1M count=300 && echo grown >/dev/shm/name";
+    let deadline = Instant::now() + Duration::from_secs(150);
+    let wait = async |what: &str| {
+        assert!(Instant::now() < deadline, "the grower was never {what}");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    };
+    let grow = "dd if=/dev/urandom of=/dev/shm/noise bs=1M count=350 && echo grown >/dev/shm/name";
     succeeds(lab.cli("exec grower --detach -- sh -c").arg(grow)).await;
     while lab.total_so_far("roost_machines_shed_total").await == 0.0 {
         assert!(!group.has_killed(), "the kernel has killed a guest");
         assert_eq!(lab.sh("neighbour", "cat /dev/shm/name").await, "neighbour");
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        wait("put to sleep").await;
     }
     let was_halted = async |name| succeeds(lab.cli("logs").arg(name)).await.contains("halted");
     assert_eq!([was_halted("grower").await, was_halted("neighbour").await], [true, false]);
@@ -147,7 +166,7 @@ async fn a_guest_that_grows_past_its_hosts_memory_is_put_to_sleep_and_its_neighb
     limit(roomy_mib + 100);
     retried(async || client.wake("grower").await).await;
     while lab.sh("grower", "cat /dev/shm/name").await != "grown" {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        wait("done").await;
     }
     for name in ["neighbour", "grower"] {
         assert_eq!(client.machine(name).await.unwrap().epoch, 1);
