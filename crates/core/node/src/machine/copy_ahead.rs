@@ -5,21 +5,12 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use roost_types::Name;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Instant, Name};
-use tokio_util::sync::CancellationToken;
 
+use super::status::CopyAhead;
 use super::table::Machines;
 use crate::tuning::uploads::{MIN_LAST_COPY_PAGES, QUICK_ROUND};
-
-/// One move's copying. The owner goes on with it for as long as this is kept, and is not done.
-#[derive(Default)]
-pub(super) struct CopyAhead {
-    /// When the last round was queued.
-    pub queued_at: Mutex<Instant>,
-    pub done: CancellationToken,
-}
 
 impl Machines {
     /// Returns once a running machine has little left to upload, or its uploads have stalled. Keep what

@@ -7,8 +7,8 @@ use roost_driver::Console;
 use roost_fence::record::{Machine, Record};
 use roost_types::{Epoch, EventKind, IncarnationId, Instant, Life, LogName, Name};
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
-use super::copy_ahead::CopyAhead;
 use super::disks::Volume;
 use super::gate::RequestGate;
 use super::last_rules::LastRules;
@@ -20,6 +20,14 @@ use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report, Transition};
 use crate::event_log::EventLog;
 use crate::uploads::SaveProgress;
+
+/// One move's copying. The owner goes on with it for as long as this is kept, and is not done.
+#[derive(Default)]
+pub(super) struct CopyAhead {
+    /// When the last round was queued.
+    pub queued_at: Mutex<Instant>,
+    pub done: CancellationToken,
+}
 
 /// A machine at one moment.
 #[derive(Clone, Default)]
