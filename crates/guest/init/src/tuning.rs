@@ -53,9 +53,9 @@ pub const KERNEL_SHARE: u64 = 64;
 pub const AGENT_SHARE: u64 = 16;
 /// It has no use for more than this.
 pub const MAX_AGENT_BYTES: u64 = 64 << 20;
-/// At boot the kernel counts this much as available that it cannot give: init's and the agent's
-/// code, which is locked in memory later, and caches of its own that stay in use.
-pub const OVERCOUNTED_BYTES: u64 = 18 << 20;
+/// At boot the kernel counts this much as available that it cannot give: caches of its own that
+/// stay in use. Init's and the agent's code is in the RAM disk, and so is not counted to begin with.
+pub const OVERCOUNTED_BYTES: u64 = 13 << 20;
 /// The kernel reports free memory to the host in whole blocks of this size.
 pub const REPORTED_BLOCK_BYTES: u64 = 2 << 20;
 /// One command may have a process or a thread for each this much memory. That many small processes
