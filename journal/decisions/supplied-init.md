@@ -55,7 +55,7 @@ from an image that `51536816` had made. That build was a release build, and the 
 | Later boots: median and range of 12 | 1.10 s, 0.89 to 1.26 | 0.91 s, 0.62 to 1.22 |
 | The same, until a command has ended | 1.60 s, 1.27 to 1.84 | 1.34 s, 0.96 to 1.80 |
 | The first sleep's upload | 55.0 MiB | 55.2 to 55.8 MiB |
-| Memory that commands may use | 214 MiB | 208 MiB |
+| Memory that commands may use | 214 MiB | 208 MiB, until the reserve stopped counting the program a second time |
 
 A machine of a format 2 image took 2.0 s for its first boot with the fleet's kernel, which stored the modules, and 0.9 s for its next.
 

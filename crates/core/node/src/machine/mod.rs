@@ -47,6 +47,7 @@ pub mod superseded;
 mod suspension;
 mod table;
 mod takeover;
+mod transfer;
 mod volume_claim;
 
 pub(crate) use dormant::CleanupDue;

@@ -2,14 +2,23 @@
 
 use std::sync::{Arc, OnceLock};
 
-use roost_chunks::{Frozen, Manifest};
+use roost_chunks::{Frozen, Manifest, Space};
 use roost_driver::DiskError;
 use roost_fence::record::{Resume, Snapshot};
 use roost_types::{Platform, Software};
 
+use crate::calls::Superseded;
 use crate::machine::disks::{DiskPages, FrozenDisk, Spaces, Volume};
 use crate::machine::recovery_point::CaptureDate;
-use crate::machine::superseded::Arrived;
+
+/// The pages of a superseded guest that have been read and not committed.
+pub struct Arrived {
+    pub guest: Arc<Superseded>,
+    /// Its memory, its device state and its root disk.
+    pub spaces: [(Space, Frozen); 3],
+    /// Whether its host has no more.
+    pub is_all: bool,
+}
 
 /// The pages that an entry saves.
 pub enum Contents {

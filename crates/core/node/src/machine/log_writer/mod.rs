@@ -27,7 +27,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use self::contents::Moment;
-pub use self::contents::{Capture, Contents};
+pub use self::contents::{Arrived, Capture, Contents};
 pub use self::edit::{
     Edit, Updating, check_room_for_checkpoint, check_share, checkpoint, checkpoints_of,
     keep_running,

@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use roost_fence::record::Snapshot;
 use roost_types::{Code, Error};
 
+use super::Arrived;
 use super::entry::{Grant, Pages};
 use super::{Edit, WriterTask};
 use crate::calls::Detail;
 use crate::machine::disks::CommitError;
-use crate::machine::superseded::{self, Arrived};
+use crate::machine::superseded;
 
 impl WriterTask {
     /// Commits as many of the pages that have `arrived` as the `grant` allows. The last make the checkpoint.

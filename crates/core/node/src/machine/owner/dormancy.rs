@@ -7,7 +7,8 @@ use roost_types::LogName;
 use super::{Guest, Owner, machine_of};
 use crate::machine::context::ActorContext;
 use crate::machine::dormant::{CleanupDue, Dormant, Storage};
-use crate::machine::superseded::{self, Arrival};
+use crate::machine::superseded;
+use crate::machine::transfer::Arrival;
 use crate::tuning::machine::{DORMANT_AFTER, DORMANT_IF_UNWOKEN_AFTER};
 
 impl<'a> Owner<'a> {

@@ -62,7 +62,7 @@ use super::phase::{Phase, StartStep, WakeFor};
 use super::recovery_point::RecoveryPoint;
 use super::sealed;
 use super::status::Status;
-use super::superseded::Arrival;
+use super::transfer::Arrival;
 use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Detail, Report};
 

@@ -14,7 +14,8 @@ use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Detail, Report, RouteError, Superseded};
 use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::{Next, Phase};
-use crate::machine::superseded::{self, Arrival, Exposure, Remains, TakenGuest};
+use crate::machine::superseded::{self, Exposure};
+use crate::machine::transfer::{Arrival, Remains, TakenGuest};
 
 impl Owner<'_> {
     /// Ends this host's ownership of a machine that it has released, deleted or lost.

@@ -8,8 +8,8 @@
 //!                                           its claim awaits the guest, and so keeps its packs   (here)
 //! finds the machine taken
 //! says so now and then, from here on ─────► awaits the guest for longer                          (here)
-//! captures the guest, and ends it           (`capture`)
-//! offers it, until it has an answer  ─────► reads the changed pages, and commits them in steps   (`arrival`)
+//! captures the guest, and ends it           (`transfer::capture`)
+//! offers it, until it has an answer  ─────► reads the changed pages, and commits them in steps   (`transfer::arrival`)
 //!                                           the last step makes the checkpoint `superseded-<epoch>`
 //! forgets the guest                  ◄───── restores that, if nothing has been seen since        (`exposure`)
 //! ```
@@ -17,8 +17,6 @@
 //! The old host keeps no state of a transfer, so any later owner can begin it again. This file has what
 //! the record says of such guests, and does no I/O.
 
-mod arrival;
-mod capture;
 mod exposure;
 mod shelf;
 
@@ -27,8 +25,6 @@ use std::collections::BTreeSet;
 use roost_fence::record::{AwaitedGuest, Checkpoint, Machine, Snapshot};
 use roost_types::{Code, Epoch, Error};
 
-pub(super) use self::arrival::{Arrival, Arrived};
-pub(super) use self::capture::{Remains, TakenGuest};
 pub(super) use self::exposure::Exposure;
 pub(crate) use self::shelf::{Coming, Shelf, Shelved};
 use crate::calls::Superseded;

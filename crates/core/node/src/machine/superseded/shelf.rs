@@ -24,9 +24,9 @@ pub(crate) struct Shelf {
     /// Each guest holds a token, from when its machine is found taken until it is kept or lost.
     guests: TaskTracker,
     /// A guest and its copy exist together for a moment, so they are captured one at a time.
-    pub(super) capturing: tokio::sync::Mutex<()>,
+    pub(in crate::machine) capturing: tokio::sync::Mutex<()>,
     /// The pages of other hosts' guests that this one may have read and not committed.
-    pub(super) room: Semaphore,
+    pub(in crate::machine) room: Semaphore,
     /// When an owner last answered an offer.
     pub answered_at: Mutex<Instant>,
 }
@@ -70,7 +70,7 @@ impl Shelf {
     }
 
     /// Notes a guest that has yet to be captured, and returns where to send it then.
-    pub(super) fn expect(
+    pub(in crate::machine) fn expect(
         &self,
         name: Name,
         birth: Birth,
@@ -98,7 +98,7 @@ impl Shelf {
 }
 
 impl Machines {
-    pub(super) fn shelve(
+    pub(in crate::machine) fn shelve(
         self: &Arc<Self>,
         name: Name,
         guest: Superseded,

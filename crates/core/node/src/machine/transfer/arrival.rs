@@ -8,14 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
-use roost_chunks::{Frozen, Space};
+use roost_chunks::Space;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Epoch, Error, Incarnation, IncarnationId, Name, PAGE_BYTES, Task};
 use tokio::sync::oneshot;
 
 use crate::calls::{Answer, Call, PagesWanted, RouteError, Superseded};
 use crate::machine::Machines;
-use crate::machine::log_writer::{Contents, Submitter};
+use crate::machine::log_writer::{Arrived, Contents, Submitter};
 use crate::tuning::machine::{MEMORY_STEP_PAGES, SUPERSEDED_PIECE_PAGES};
 
 /// A guest that is being read, until this is dropped.
@@ -24,15 +24,6 @@ pub(in crate::machine) struct Arrival {
     pub from: IncarnationId,
     pub outcome: Shared<oneshot::Receiver<Result<(), Error>>>,
     _task: Task,
-}
-
-/// The pages of a guest that have been read and not committed.
-pub struct Arrived {
-    pub guest: Arc<Superseded>,
-    /// Its memory, its device state and its root disk.
-    pub spaces: [(Space, Frozen); 3],
-    /// Whether its host has no more.
-    pub is_all: bool,
 }
 
 struct Transfer {

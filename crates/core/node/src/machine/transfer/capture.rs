@@ -12,13 +12,13 @@ use roost_fence::record::{Record, Resume, Snapshot};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Name, PAGE_BYTES, Platform, Task};
 
-use super::Shelved;
 use crate::calls::Superseded;
 use crate::machine::Machines;
 use crate::machine::disks::Spaces;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::LogWriter;
 use crate::machine::ownership::LastCommit;
+use crate::machine::superseded::Shelved;
 use crate::tuning::machine::{
     ASK_BUSY_TIMEOUT, FLUSH_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, MOVE_UNSYNCED_AFTER,
     SUPERSEDED_AWAITED_FOR, SUPERSEDED_CAPTURE_FOR,
