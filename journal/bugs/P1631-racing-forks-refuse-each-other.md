@@ -9,6 +9,9 @@
 It is only partly traced, from `roost-sim --trace --seed 208800518790233`. Four calls forked one parent to one name, through three hosts, and the only faults were two drains.
 That name's log got four tombstones in 8 s, and no birth. So the calls seem to abort each other's births. No fix has been tried.
 
+That seed no longer has this schedule. A scenario gives the same refusal within a few schedules, when four forks also want one name for their copy of a volume, and each way to the bucket takes up to 250 ms.
+At 100 ms or less it did not show. That fits a rival that aborts a birth after `BIRTH_TAKES`, which is 600 ms however slow the bucket is.
+
 ## Known issue
 
-If several forks race for one name, one can get a retryable 503 after 9 s though nothing has failed, against `all-answer`. `testing/blackbox/known-bugs/run P1631` shows it.
+If several forks race for one name, one can get a retryable 503 after 9 s though nothing has failed, against `all-answer`. `known_bug_forks_that_race_for_one_name_do_not_hold_each_other_up` shows it.

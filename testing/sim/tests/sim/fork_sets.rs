@@ -308,3 +308,22 @@ fn the_operator_keeps_to_a_quota_through_a_host_that_shows_an_earlier_machine_of
         assert_eq!((errors(&outcome), forks(world)), (vec![Code::QuotaExceeded], vec![]));
     });
 }
+
+/// P1631. Each fork also wants the same name for its copy of the volume.
+#[test]
+#[should_panic(expected = "all-answer")]
+fn known_bug_forks_that_race_for_one_name_do_not_hold_each_other_up() {
+    scenario_times(60, Setup { bucket_ms: 250, ..hosts(3) }, async |world| {
+        let (parent, child) = (create_with_volume(world).await, name("child"));
+        count(world, &parent).await.expect("all is well");
+        for round in 0..6 {
+            let fork = async |number: u64| {
+                world.pass_ms(300 * number).await;
+                let call = Ask::Fork { child: child.clone(), checkpoint: None }.of(&parent);
+                drop(world.call(Call { copy: Some(name(format!("copy{round}"))), ..call }).await);
+            };
+            join_all((0..4).map(fork)).await;
+            drop(world.call(Ask::Delete.of(&child)).await);
+        }
+    });
+}
