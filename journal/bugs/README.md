@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
+There are 727: 690 fixed, 22 open, 2 assumed, 13 limit.
 
 ## Lost data
 
@@ -31,7 +31,7 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | L11 | [Init formatted a volume that had data, if its first page was zeros](L11-volume-with-data-formatted.md) | fixed | yes |
 | L12 | [A machine with a large root disk never booted](L12-large-disk-never-boots.md) | fixed | yes |
 | L13 | [An upload that broke off, or met a full disk, destroyed the file that was there](L13-broken-upload-destroys-file.md) | fixed | yes |
-| L14 | [A slow bucket cost a living host its guests' memory](L14-slow-bucket-costs-a-lease.md) | assumed | yes |
+| L14 | [A slow bucket cost a living host its guests' memory](L14-slow-bucket-costs-a-lease.md) | fixed | yes |
 | L15 | [A host took its own commit for another's takeover, and killed the guest](L15-own-commit-taken-for-a-takeover.md) | fixed | yes |
 | L16a | [A host misjudged its own processor, and its own QEMU](L16a-host-misjudges-its-platform.md) | fixed | yes |
 | L16b | [The first hosts of a restarted fleet kept machines that only others could resume](L16b-first-host-up-keeps-memory-it-cannot-resume.md) | fixed | yes |
@@ -42,10 +42,10 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | L19c | [A host that lost a machine's state as it left exited with 0](L19c-lost-sleep-exits-0.md) | fixed | yes |
 | L20 | [A service that was not root could panic its guest's kernel](L20-service-panics-init.md) | fixed | yes |
 | L21 | [A crash resumed memory of any age](L21-crash-resumes-old-memory.md) | fixed | by reading |
-| L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | assumed | yes |
+| L22 | [A host that was starved of CPU lost its guests' memory](L22-starved-host-loses-its-lease.md) | fixed | yes |
 | L23a | [A thaw or a resume of over 30 s could lose the memory of a machine with a volume](L23a-slow-thaw-loses-memory.md) | fixed | yes |
 | L23b | [The lease depended on threads that may get no core](L23b-liveness-thread-waits-for-others.md) | fixed | yes |
-| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | partly fixed |  |
+| L24 | [A call that was refused took a stopped host's machine, and so ended its guest](L24-refused-call-takes-a-stopped-hosts-machine.md) | fixed | yes |
 | L25 | [A call on the volume of a machine whose log was lost took that volume, and hid the loss](L25-lost-logs-volume-is-taken.md) | fixed | by reading |
 | L26 | [While volume writes filled the link to the bucket, no periodic flush and no suspend landed](L26-busy-volumes-starve-flushes.md) | fixed | yes |
 | L27 | [On a throttling bucket, the commit that tidied up after a fork blocked every save of its machine](L27-fork-cleanup-blocks-saves.md) | fixed | by reading |
@@ -110,9 +110,9 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | L760 | [The dashboard deleted another machine of the same name](L760-dashboard-deletes-a-namesake.md) | fixed |  |
 | L761 | [The dashboard's upload replaced a file without asking](L761-dashboard-upload-replaces-a-file.md) | fixed |  |
 | L767 | [The dashboard ended a terminal's command without asking](L767-dashboard-kills-a-terminal-unasked.md) | fixed |  |
-| L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | open |  |
+| L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | limit |  |
 | L856 | [The dashboard deleted a volume that took the name while its question was open](L856-dashboard-deletes-a-namesake-volume.md) | fixed |  |
-| L915 | [A crash tears a file that an upload is overwriting in place](L915-crash-tears-an-upload-in-place.md) | open |  |
+| L915 | [A crash tears a file that an upload is overwriting in place](L915-crash-tears-an-upload-in-place.md) | limit |  |
 | L919 | [Files that were moved into a missing directory replaced each other](L919-rename-into-a-missing-directory-overwrites.md) | fixed |  |
 | L980 | [A disk that was full for a moment spoiled an image](L980-briefly-full-disk-spoils-an-image.md) | fixed |  |
 | L995 | [A client stayed with a host that was cut off, and lost the sandbox that it kept alive](L995-client-stays-with-an-unhealthy-host.md) | fixed |  |
@@ -120,20 +120,31 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | L1040 | [A host behind a firewall that rejects was taken to have exited](L1040-rejecting-firewall-costs-unasked-guests.md) | fixed |  |
 | L1042 | [A store that checks no checksum could lose an acknowledged write](L1042-store-that-checks-no-checksum-loses-a-write.md) | fixed |  |
 | L1056 | [A host that ran out of memory kept all its running guests, though others had room](L1056-short-host-keeps-its-running-guests.md) | fixed |  |
-| L1057 | [One guest's growth can have another killed, if none can be moved in time](L1057-kernel-kills-a-guest-that-cannot-be-moved.md) | open |  |
-| L1060 | [A link that narrows while no peer can be reached costs a host its lease](L1060-narrow-link-and-no-peer-cost-the-lease.md) | open |  |
+| L1057 | [One guest's growth could have another killed, if none could be moved in time](L1057-kernel-kills-a-guest-that-cannot-be-moved.md) | fixed | yes |
+| L1060 | [A link that narrows while no peer can be reached costs a host its lease](L1060-narrow-link-and-no-peer-cost-the-lease.md) | fixed | yes |
 | L1061 | [In a long outage, a machine answered while a file of over a minute was unsaved](L1061-long-outage-lets-files-get-old.md) | fixed |  |
-| L1062 | [A crash can lose an unsynced file that is over a minute old](L1062-unsynced-files-can-be-older.md) | open |  |
-| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | partly fixed |  |
+| L1062 | [A crash could lose an unsynced file that was over a minute old](L1062-unsynced-files-can-be-older.md) | fixed | yes |
+| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | limit |  |
 | L1094 | [The replay of an upload cut off a later write that had been acknowledged](L1094-redo-undoes-an-acknowledged-append.md) | fixed |  |
 | L1165 | [A `connect` undid a later pause, and its timeout destroyed the sandbox](L1165-connect-undoes-a-later-pause.md) | fixed |  |
 | L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |
 | L1255 | [`roost cp m:file /dev/stdout >> log` emptied the log](L1255-cp-to-stdout-empties-a-log.md) | fixed |  |
 | L1350 | [A change was never told if its writer was superseded before it heard of the landing](L1350-superseded-writer-never-tells.md) | fixed |  |
 | L1540 | [After a power cut, one rotten bit made `roost bucket` drop its last batch](L1540-power-cut-and-rot-drop-a-batch.md) | fixed |  |
-| L1541 | [A machine whose image is of format 2 or older can overwrite its volume as it boots](L1541-old-init-overwrites-a-volume.md) | open |  |
+| L1541 | [A machine whose image is of format 2 or older can overwrite its volume as it boots](L1541-old-init-overwrites-a-volume.md) | fixed |  |
 | L1562 | [`roost mcp` carried out a call long after it was cancelled](L1562-mcp-carried-out-a-cancelled-call.md) | fixed |  |
 | L1570 | [A broken tunnel's bytes arrived 20 s later](L1570-broken-tunnel-delivers-late.md) | fixed |  |
+| L1822 | [Audit lines were dropped for other lines' sake](L1822-audit-lines-are-dropped-for-others.md) | fixed |  |
+| L1890 | [A guest that crashed just after a failover lost writes that it had synced](L1890-guest-crash-after-a-resume-loses-synced-writes.md) | fixed |  |
+| L1891 | [A fleet that an import founded did not know which hosts could resume its memory](L1891-import-changes-the-fleets-processors.md) | fixed |  |
+| L1892 | [A large guest that gave way in a shortage was copied at once](L1892-large-guest-is-copied-at-once-in-a-shortage.md) | fixed |  |
+| L1893 | [A file from the last instant before a sleep can be lost soon after the wake](L1893-files-of-the-last-instant-before-a-sleep.md) | limit |  |
+| L1910 | [An imported machine was restored, unasked, to a checkpoint from its old fleet](L1910-imported-checkpoint-is-restored-unasked.md) | fixed |  |
+| L1911 | [A guest that waited behind others was lost, though its host was back in time](L1911-queued-guest-is-no-longer-awaited.md) | fixed |  |
+| L1913 | [A host that was told to exit dropped guests that were being handed over](L1913-exit-cuts-a-hand-over-short.md) | fixed |  |
+| L1960 | [Commands with long arguments filled the agent, and got other programs killed](L1960-long-arguments-fill-the-agent.md) | fixed |  |
+| L1961 | [The agent kept the memory of each long listing](L1961-long-listings-stay-in-the-agent.md) | fixed |  |
+| L1962 | [Many watchers of a busy directory get a guest's program killed](L1962-lagging-watchers-kill-a-program.md) | open |  |
 
 ## Security
 
@@ -206,13 +217,17 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | S1378 | [A cache on a filesystem without holes kept a deleted machine's pages](S1378-cache-without-holes-keeps-deleted-pages.md) | fixed |  |
 | S1431 | [A deleted machine's upload went on past a new rule](S1431-deleted-machines-upload-goes-on-past-a-rule.md) | fixed |  |
 | S1441 | [A comment with no space after its `#` was taken for a token](S1441-comment-without-a-space-is-a-token.md) | fixed |  |
-| S1520 | [A secret that an earlier release stored without `domains` can be read back](S1520-earlier-secret-without-domains-goes-anywhere.md) | open |  |
+| S1520 | [A secret that an earlier release stored without `domains` can be read back](S1520-earlier-secret-without-domains-goes-anywhere.md) | fixed | yes |
 | S1521 | [A host went on using a secret after its change had been confirmed](S1521-replaced-secret-is-used-after-its-change-is-confirmed.md) | fixed |  |
 | S1523 | [A guest's answer could set a cookie for every machine](S1523-guests-answer-sets-a-cookie-for-every-machine.md) | fixed |  |
 | S1550 | [An image kept the data of a file that its step had removed](S1550-image-keeps-a-removed-file.md) | fixed |  |
 | S1571 | [Two empty quotes were the operator's token](S1571-empty-quotes-were-a-token.md) | fixed |  |
 | S1572 | [A comment was taken for a cluster key](S1572-comment-was-a-cluster-key.md) | fixed |  |
-| S1613 | [An image keeps a removed file's data in blocks that `fallocate` has reserved](S1613-fallocate-keeps-a-removed-file.md) | open |  |
+| S1613 | [An image keeps a removed file's data in blocks that `fallocate` has reserved](S1613-fallocate-keeps-a-removed-file.md) | fixed | yes |
+| S1821 | [A host's setting made `roost proxy` open a port](S1821-hosts-setting-opens-a-proxy.md) | fixed | yes |
+| S1824 | [A host took tokens in the clear at a public address, and said nothing](S1824-tokens-in-the-clear.md) | fixed |  |
+| S1930 | [A script that gave a limit in a variable ran without that limit](S1930-renamed-variable-drops-a-limit.md) | fixed |  |
+| S1951 | [An image keeps a removed file that a loop device still holds](S1951-image-keeps-a-removed-file-that-is-held.md) | fixed |  |
 
 ## Wrong answers
 
@@ -220,8 +235,8 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | --- | --- | --- | --- |
 | W1 | [`roost exec` exited with 0 though input was lost, and died in a move](W01-exec-loses-input.md) | fixed | yes |
 | W2 | [`roost cp` exited with 0 with files missing](W02-cp-succeeds-with-files-missing.md) | fixed | yes |
-| W3 | [Attaching again skipped output, or found no command after `--detach`](W03-attaching-skips-output.md) | assumed | yes |
-| W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | assumed | yes |
+| W3 | [Attaching again skipped output, or found no command after `--detach`](W03-attaching-skips-output.md) | limit | yes |
+| W4 | [A stream that was cut looked complete](W04-cut-stream-looks-complete.md) | limit | yes |
 | W5 | [An export and `roost fsck` reported the wrong outcome](W05-export-and-fsck-misreport.md) | fixed | yes |
 | W6 | [E2B's pause and connect were refused, and had changed the timeout](W06-refused-pause-removes-timeout.md) | fixed | yes |
 | W6b | [A paused sandbox was destroyed at the timeout that its pause had removed](W06b-paused-sandbox-killed-at-its-old-timeout.md) | fixed | yes |
@@ -252,7 +267,7 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | W19 | [Output was skipped in silence when the host that an SDK talked to crashed](W19-crashed-entry-host-skips-output.md) | fixed | yes |
 | W20 | [An ended command was forgotten while its `roost exec` was on its way back](W20-ended-command-evicted-too-soon.md) | fixed | by reading |
 | W21 | [An upload was cut short, under a 2xx, if its guest answered before it had read all](W21-early-answer-cuts-an-upload.md) | fixed | yes |
-| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | open | yes |
+| W22 | [Replicas kept the row of a lost log, and a token whose log was lost could not be revoked](W22-replicas-keep-a-lost-logs-row.md) | limit | yes |
 | W25 | [A repeat of E2B's create or fork woke a sandbox that had been paused since](W25-repeat-wakes-a-paused-sandbox.md) | fixed | by reading |
 | W26 | [After a suspend, `roost exec` advised an attachment that ended a slow pipe's input early](W26-advice-ends-a-slow-pipe.md) | fixed | by reading |
 | W27 | [After a crash, a lost command's or watcher's id named another](W27-ids-are-given-out-twice.md) | fixed | by reading |
@@ -403,7 +418,7 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | W1128 | [A host of the last release reset a webhook's `given_up`](W1128-old-host-erased-given-up.md) | fixed |  |
 | W1129 | [What machines kept of a deleted image counted for nothing](W1129-deleted-images-bytes-counted-for-nothing.md) | fixed |  |
 | W1202 | [A moment's contact in a long partition brought a deleted machine's row back](W1202-brief-return-brings-back-a-deleted-row.md) | fixed |  |
-| W1250 | [Through a port that SSH forwards, a reset looks like the end of the data](W1250-ssh-forward-hides-a-reset.md) | assumed |  |
+| W1250 | [Through a port that SSH forwards, a reset looks like the end of the data](W1250-ssh-forward-hides-a-reset.md) | limit |  |
 | W1251 | [A script that ran as `./job.sh & wait` lost its filter's output](W1251-waited-script-loses-its-filters-output.md) | fixed |  |
 | W1253 | [`roost cp` dropped a directory's sticky bit](W1253-cp-drops-the-sticky-bit.md) | fixed |  |
 | W1254 | [The `user` of MCP's `write_file` moved a relative path](W1254-mcp-user-moves-a-relative-path.md) | fixed |  |
@@ -412,11 +427,11 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | W1314 | [A service that was set again was not started](W1314-service-set-again-starts-nothing.md) | fixed |  |
 | W1331 | [A space after the bucket's prefix founded a second fleet](W1331-space-after-the-prefix-founds-another-fleet.md) | fixed |  |
 | W1352 | [Deleted volumes were billed for ever](W1352-deleted-volumes-are-billed.md) | fixed |  |
-| W1353 | [A webhook is told of a crash, but not how many of its last events that took](W1353-events-after-the-last-tally.md) | partly fixed |  |
+| W1353 | [A webhook is told of a crash, but not how many of its last events that took](W1353-events-after-the-last-tally.md) | limit |  |
 | W1370 | [`roost fsck` exited with 0 though it had not checked a log](W1370-fsck-passes-an-unchecked-log.md) | fixed |  |
 | W1372 | [An upload by curl with two backslashes in its name wrote another file](W1372-curls-form-writes-another-name.md) | fixed |  |
 | W1373 | [A restarted host's lists lacked what it did just before its crash](W1373-restarted-host-lacks-its-own-writes.md) | fixed |  |
-| W1377 | [An outdated copy can answer on a host whose clock stood still or ran slow](W1377-slow-clock-lets-an-outdated-copy-answer.md) | open |  |
+| W1377 | [An outdated copy could answer on a host whose clock was being slewed](W1377-slow-clock-lets-an-outdated-copy-answer.md) | fixed | yes |
 | W1390 | [`VOLUME` and `STOPSIGNAL` were ignored](W1390-volume-and-stop-signal-are-ignored.md) | fixed |  |
 | W1391 | [Variables in names and in sources came out wrong](W1391-variables-in-names-and-sources.md) | fixed |  |
 | W1392 | [Some patterns matched other files than in Docker](W1392-patterns-are-not-dockers.md) | fixed |  |
@@ -427,9 +442,9 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | W1422 | [A copy to `/dev/stderr` was overwritten, and one to a socket failed](W1422-cp-to-stderr-is-overwritten.md) | fixed |  |
 | W1430 | [A job that was set again while it ran was run twice](W1430-service-set-twice-runs-twice.md) | fixed |  |
 | W1510 | [A crash could leave a webhook's figures saying that nothing was lost](W1510-crash-left-a-webhooks-figures-unchanged.md) | fixed |  |
-| W1511 | [A restarted host's lists can lack a change that it had passed on to another host](W1511-restarted-host-lacks-what-others-did-for-it.md) | open |  |
-| W1512 | [A machine that was deleted just before every host was lost is listed for a while](W1512-wiped-fleet-lists-a-deleted-machine.md) | open |  |
-| W1522 | [A create of a token that is repeated with its `Idempotency-Key` makes a second one](W1522-repeated-create-makes-a-second-token.md) | open |  |
+| W1511 | [A restarted host's lists can lack a change that it had passed on to another host](W1511-restarted-host-lacks-what-others-did-for-it.md) | fixed | yes |
+| W1512 | [A machine that was deleted just before every host was lost is listed for a while](W1512-wiped-fleet-lists-a-deleted-machine.md) | fixed | yes |
+| W1522 | [A create of a token that is repeated with its `Idempotency-Key` makes a second one](W1522-repeated-create-makes-a-second-token.md) | fixed | yes |
 | W1551 | [A template's path lost the braces of a variable that was not set](W1551-template-drops-the-braces-of-a-path.md) | fixed |  |
 | W1552 | [`roost image rm` did not take the listed name of a project's image](W1552-operator-cannot-remove-a-projects-image.md) | fixed |  |
 | W1554 | [`ADD` left some tar files packed](W1554-add-leaves-some-tar-files-packed.md) | fixed |  |
@@ -437,22 +452,32 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | W1557 | [An image lost the owners that its steps had given to `/run`](W1557-image-loses-its-owners-in-run.md) | fixed |  |
 | W1558 | [`COPY` from the context dropped hard links and capabilities](W1558-context-loses-hard-links-and-capabilities.md) | fixed |  |
 | W1560 | [A build's wipe cut `/etc/rc.local` off](W1560-wipe-cut-off-rc-local.md) | fixed |  |
-| W1561 | [A build can leave the work of `/etc/rc.local` half done in its image](W1561-build-cuts-off-rc-local.md) | open |  |
+| W1561 | [A build can leave the work of `/etc/rc.local` half done in its image](W1561-build-cuts-off-rc-local.md) | fixed | yes |
 | W1564 | [Restarts multiplied a failing webhook's events](W1564-restarts-multiplied-waiting-events.md) | fixed |  |
 | W1573 | [The copy of a deleted volume was not billed](W1573-copy-of-a-deleted-volume-was-not-billed.md) | fixed |  |
 | W1574 | [A host that was cut off billed machines that others were running](W1574-cut-off-host-billed-machines-twice.md) | fixed |  |
 | W1575 | [A restart in place dropped the latest usage](W1575-restart-in-place-dropped-usage.md) | fixed |  |
-| W1611 | [A planned exit can show a webhook a gap, though it lost no event](W1611-planned-exit-shows-a-gap.md) | open |  |
-| W1614 | [`ADD` leaves some tar files in zstd packed, and does not say so](W1614-add-leaves-a-pzstd-tar-packed.md) | open |  |
-| W1615 | [A copy of a whole `FROM scratch` stage replaces the image's accounts](W1615-copy-of-a-scratch-stage-replaces-the-accounts.md) | open |  |
-| W1630 | [A deleted volume can stay in a host's list after many faults](W1630-deleted-volume-stays-listed.md) | open |  |
+| W1611 | [A planned exit can show a webhook a gap, though it lost no event](W1611-planned-exit-shows-a-gap.md) | fixed | yes |
+| W1614 | [`ADD` leaves some tar files in zstd packed, and does not say so](W1614-add-leaves-a-pzstd-tar-packed.md) | fixed | yes |
+| W1615 | [A copy of a whole `FROM scratch` stage replaces the image's accounts](W1615-copy-of-a-scratch-stage-replaces-the-accounts.md) | fixed |  |
+| W1630 | [A deleted volume can stay in a host's list after many faults](W1630-deleted-volume-stays-listed.md) | fixed | yes |
+| W1760 | [After a sleep, a guest was refused an address that it had looked up](W1760-allowed-address-is-forgotten-in-a-sleep.md) | fixed | by reading |
+| W1820 | [A misspelt filter listed every machine](W1820-misspelt-filter-lists-everything.md) | fixed | yes |
+| W1823 | [In HTTP/2, an upload that was cut after its 2xx looked complete](W1823-cut-upload-looks-complete-in-http-2.md) | fixed | yes |
+| W1825 | [With the mouse at rest, a new row made a click suspend another machine](W1825-dashboard-resting-mouse-hits-another-row.md) | fixed |  |
+| W1826 | [After one refresh, a second click on a checkpoint's Fork made a second machine](W1826-dashboard-redrawn-button-acts-twice.md) | fixed |  |
+| W1827 | [A deleted machine's token was listed as good for a new machine of that name](W1827-deleted-machines-token-is-listed-as-good.md) | fixed |  |
+| W1912 | [A restore that nobody asked for undid what a client had read on the console](W1912-console-that-was-read-is-undone.md) | fixed |  |
+| W1932 | [A host whose store was only busy became healthy with a short list](W1932-busy-store-shortens-a-healthy-hosts-list.md) | fixed |  |
+| W1950 | [`ADD` unpacks a damaged archive, and the build succeeds](W1950-add-unpacks-a-damaged-archive.md) | fixed |  |
+| W1952 | [A machine that is short of inodes boots the fleet's kernel without its modules](W1952-short-of-inodes-gets-other-modules.md) | fixed |  |
 
 ## Hangs
 
 | Bug | What | State | Attacked |
 | --- | --- | --- | --- |
 | H1 | [On a bucket that was short of bandwidth, nothing was ever saved](H01-narrow-bucket-never-saves.md) | fixed |  |
-| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | assumed | yes |
+| H2 | [A fleet that was short of CPU collapsed at a fault](H02-fleet-short-of-cpu-collapses.md) | limit | yes |
 | H3 | [A host that was killed during a Linux machine's cold wake never exited](H03-killed-host-never-exits.md) | fixed | by reading |
 | H4 | [Two refused suspends left a running Linux machine unreachable](H04-refused-suspends-close-network.md) | fixed | yes |
 | H5a | [Making a token could take 13 s](H05a-token-takes-two-deadlines.md) | fixed | yes |
@@ -480,7 +505,7 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | H27 | [128 commands that had yet to read their input shut everyone out of the agent](H27-unread-input-shuts-the-agent.md) | fixed | by reading |
 | H28 | [A machine's own flushes overtook its saves and its move, with no bound](H28-flushes-overtake-saves.md) | fixed | by reading |
 | H29 | [A save that had moved data was answered over 10 s after it last did](H29-stalled-save-is-answered-late.md) | fixed | yes |
-| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | open | yes |
+| H30 | [After the remedy for a lost log, its machine's volume could never be attached or deleted](H30-lost-log-keeps-its-volume.md) | limit | yes |
 | H31 | [A fork spun on a host that had begun to lag](H31-late-fork-spins.md) | fixed | yes |
 | H32 | [An import with read-only keys never ended](H32-import-with-read-only-keys-never-ends.md) | fixed | yes |
 | H33 | [Linux guests hung on a host that ran Linux 6.18](H33-guests-hang-on-an-older-kernel.md) | fixed | yes |
@@ -513,19 +538,20 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | H1041 | [A dead host's damaged lease stopped its failover for ever](H1041-damaged-lease-stops-a-failover.md) | fixed |  |
 | H1043 | [`roost bucket` stayed full once its own data had filled its disk](H1043-local-bucket-stays-full.md) | fixed |  |
 | H1058 | [A guest that flooded its disk and never synced held up a drain for ever](H1058-flooding-guest-holds-up-a-drain.md) | fixed |  |
-| H1059 | [A guest whose process does not respond holds up a drain](H1059-stopped-process-holds-up-a-drain.md) | open |  |
+| H1059 | [A guest whose process does not respond holds up a drain](H1059-stopped-process-holds-up-a-drain.md) | limit |  |
 | H1093 | [A job under `nohup` hung at `sudo` after a broken SSH connection](H1093-ssh-break-hangs-a-nohup-job-with-sudo.md) | fixed |  |
 | H1096 | [A script never ran its trap after a broken SSH connection](H1096-ssh-break-never-runs-a-scripts-trap.md) | fixed |  |
 | H1252 | [A command ran on for ever after the reader of `roost exec` had gone](H1252-exec-command-outlives-its-reader.md) | fixed |  |
 | H1330 | [Small writes used up the margin of a full `roost bucket`](H1330-small-writes-use-up-the-full-buckets-margin.md) | fixed |  |
 | H1371 | [The command line's reads waited on a stopped host, though it knew of others](H1371-read-waits-on-a-stopped-host.md) | fixed |  |
-| H1375 | [One object that the store throttles for ever keeps a restarted fleet unhealthy](H1375-one-throttled-object-keeps-hosts-unready.md) | open |  |
+| H1375 | [One object that the store throttles for ever keeps a restarted fleet unhealthy](H1375-one-throttled-object-keeps-hosts-unready.md) | fixed | yes |
 | H1420 | [A job that kept printing held its command for a minute](H1420-printing-job-holds-its-command.md) | fixed |  |
 | H1440 | [A fleet on a nearly full `roost bucket` could be unable to delete machines](H1440-nearly-full-bucket-refuses-deletes.md) | fixed |  |
 | H1542 | [On a nearly full ext4, a `roost bucket` that ran as root held up small writes](H1542-full-ext4-holds-up-renewals.md) | fixed |  |
 | H1543 | [A full `roost bucket` took a long record for pages, so its machine could not be deleted](H1543-full-bucket-takes-a-long-record-for-pages.md) | fixed |  |
-| H1544 | [A machine whose flush a full bucket refuses cannot be deleted](H1544-delete-waits-behind-a-refused-flush.md) | open |  |
+| H1544 | [A machine whose flush a full bucket refuses cannot be deleted](H1544-delete-waits-behind-a-refused-flush.md) | fixed | yes |
 | H1545 | [A host whose cache disk had failed exited at a reload, and could not start again](H1545-host-cannot-start-on-a-failed-cache-disk.md) | fixed |  |
+| H1780 | [A machine whose reboot a full bucket refuses cannot be deleted](H1780-delete-waits-behind-a-refused-reboot.md) | open |  |
 
 ## Other broken promises
 
@@ -679,7 +705,7 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | P940 | [After an outage, a living host's build could still be taken for dead](P940-outage-fails-a-living-hosts-build.md) | fixed |  |
 | P941 | [A template that was ordered on an older host failed on a new one](P941-template-ordered-on-an-old-host-fails.md) | fixed |  |
 | P957 | [The last step of a save held up a root disk that was due](P957-last-step-held-up-a-disk.md) | fixed |  |
-| P970 | [A host that is rolled back refuses projects' newer sandbox tokens and links](P970-roll-back-ends-sandboxes-tokens.md) | open |  |
+| P970 | [A host that is rolled back refuses projects' newer sandbox tokens and links](P970-roll-back-ends-sandboxes-tokens.md) | fixed |  |
 | P971 | [A sandbox that was imported into its own fleet refused every signed URL](P971-imported-sandbox-refuses-signed-urls.md) | fixed |  |
 | P1028 | [gRPC's binary metadata got 400 at a domain that has headers](P1028-grpc-binary-metadata-fails-with-a-secret.md) | fixed |  |
 | P1029 | [HTTP/2 broke at a domain that has headers if a header table had an unusual size](P1029-small-header-table-hangs-with-a-secret.md) | fixed |  |
@@ -714,8 +740,8 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | P1351 | [A crashed host was awaited for 20 s if its successor had its port](P1351-successor-hides-a-crash.md) | fixed |  |
 | P1376 | [A volume that is not attached keeps the packs of its deleted copies](P1376-unattached-volume-keeps-a-deleted-copys-packs.md) | open |  |
 | P1410 | [A crash forgot a wake that came beside a commit](P1410-wake-beside-a-commit-is-forgotten.md) | fixed |  |
-| P1411 | [During an upgrade, a host of the earlier build may forget a wake](P1411-earlier-build-forgets-a-wake.md) | open |  |
-| P1432 | [A host that is stopped cuts off an upload that its guest had closed](P1432-host-restart-cuts-a-closed-upload.md) | open |  |
+| P1411 | [During an upgrade, a host of the earlier build may forget a wake](P1411-earlier-build-forgets-a-wake.md) | fixed |  |
+| P1432 | [A host that was stopped cut off an upload that its guest had closed](P1432-host-restart-cuts-a-closed-upload.md) | fixed | by reading |
 | P1450 | [By default, most requests' ids are in no log](P1450-good-requests-id-is-not-logged.md) | open |  |
 | P1451 | [A host that makes an image goes past `--cache-mib`](P1451-build-outgrows-the-cache.md) | open |  |
 | P1460 | [The oracle called a refusal late that came 8 s after a failover](P1460-request-that-spans-a-failover-is-refused-late.md) | fixed |  |
@@ -727,8 +753,14 @@ There are 695: 639 fixed, 3 partly fixed, 45 open, 8 assumed.
 | P1583 | [A large failover can be slightly late while each call to the bucket takes 0.78 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | open |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
-| P1592 | [A guest whose init is hung answers nothing for over a minute after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | open |  |
+| P1592 | [A guest whose init is hung answers nothing after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | limit |  |
 | P1593 | [A restore of an orphan whose row lags takes the rescue for a later call](P1593-restore-of-an-orphan-is-blamed-on-its-rescue.md) | open |  |
-| P1612 | [`COPY` fails at a file with over 4 KiB of extended attributes](P1612-copy-fails-at-a-large-attribute.md) | open |  |
-| P1616 | [A build with a very large root disk does not boot](P1616-build-with-the-largest-disk-does-not-boot.md) | open |  |
+| P1612 | [`COPY` fails at a file with over 4 KiB of extended attributes](P1612-copy-fails-at-a-large-attribute.md) | fixed |  |
+| P1616 | [A build with a very large root disk does not boot](P1616-build-with-the-largest-disk-does-not-boot.md) | fixed |  |
 | P1631 | [Forks that race for one name can all be held up](P1631-racing-forks-refuse-each-other.md) | open |  |
+| P1828 | [A restore that worked showed only "No such file or directory"](P1828-dashboard-restore-shows-a-false-error.md) | fixed |  |
+| P1829 | [A question that was left open for 3 s showed a false outage](P1829-dashboard-question-shows-an-outage.md) | fixed |  |
+| P1860 | [A busy fleet stays swamped long after an outage or a surge](P1860-busy-fleet-stays-swamped.md) | open |  |
+| P1861 | [A rolling restart of a busy fleet stalls requests](P1861-rolling-restart-stalls-a-busy-fleet.md) | open |  |
+| P1862 | [One throttled folder starves a whole host of the bucket](P1862-one-throttled-folder-starves-a-host.md) | open |  |
+| P1931 | [`roost webhook ls` got 400](P1931-webhooks-cannot-be-listed.md) | fixed |  |
