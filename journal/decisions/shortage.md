@@ -50,7 +50,8 @@ Growth is stopped first, which takes no time, and room is made afterwards.
 both guests, the neighbour first. With the halt, the grower was put to sleep, and went on in the same epoch once there was room.
 
 One more run, on cores that were overloaded, did not end. The guest was halted twice, nothing was killed, and it wrote all 300 MiB, so the test waited for a sleep that was never needed.
-The test sets its limit from what the host uses at one moment, which probably included buffers that were freed later. It has yet to be made independent of those.
+The test had set its limit from what the host used at one moment, which probably included buffers that were freed later. It now flushes both guests, takes the least of 15 samples, writes 350 MiB
+and has a deadline. It passed its one run in that form, with the `Stager`.
 
 ## What it does not cover
 
