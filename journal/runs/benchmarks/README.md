@@ -33,6 +33,7 @@ All guests were emulated.
   and hosts of one core make a loose bar for "usual again".
 - `tools --machines 24` was stopped after 540 s on a busy computer, each time before its tool calls had ended. In a trial with three machines
   and three samples, a tool call and its sleep took 4.2 writes and 6.0 MiB.
+- The figures that those runs missed come from [later ones](../format-7-in-turn.md), with one fault for each fleet, a fixed rate and a shorter `tools`.
 
 Each host has cores of its own, so that a killed host takes its capacity with it. CPU is counted by process, since a count by core would take
 other programs for load. Popularity is dealt evenly over the hosts before each fault, so that runs do not differ by where the busiest machines fell.
