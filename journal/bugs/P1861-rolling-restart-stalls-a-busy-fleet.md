@@ -10,5 +10,5 @@ A leaving host hands over up to 64 machines at once, to hosts that are chosen wi
 
 ## Known issue
 
-If the hosts' cores are 60% busy, requests for Linux machines can wait for 10 to 25 s in a rolling restart.
+If the hosts' cores are 60% busy, requests for Linux machines can wait for 10 to 30 s in a rolling restart, and some go unserved.
 `known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s` shows it.

@@ -27,9 +27,9 @@ Each row adds to the one above. They are of different commits on one day, so dif
 | Four units for each of our crates and one for each library; crates that no request runs are built for size; the linker merges functions and packs relocations. These were not measured apart. | **59.6 MB** |
 | The host's crate is built for size too. Not kept. | 55.4 MB |
 
-The aim was 50 MB, and **it is missed.** What is left is spread thinly: no function of ours has more than 0.4 MB, and the standard library's generic code, such as `BTreeMap` and sorting, has about 9 MB.
+With the rest of that day's code the binary has 60.2 MB. The aim was 50 MB, and **it is missed.** What is left is spread thinly: no function of ours has more than 0.4 MB, and the standard library's generic code, such as `BTreeMap` and sorting, has about 9 MB.
 The known ways down are one unit for every crate, and building the host and the last pass of LTO for size. [`scripts/release` does two of those](packages.md#the-binarys-size). The first makes each build minutes longer,
-and the others touch the code that every request runs, by an amount that nobody has measured. So `scripts/test` holds `cargo build --release` to 62 MB, and `scripts/release` holds its own binary to 50.
+and the others touch the code that every request runs, by an amount that nobody has measured. So `scripts/test` holds `cargo build --release` to 62 MB, and `scripts/release` holds its own binary to 50, though the gate does not run that script.
 
 Moving the API and the command line's client to crates of their own would let those be built for size alone. That should give about 6 MB, and was not tried.
 
@@ -43,5 +43,6 @@ The aim was 2.5 minutes on 32 cores. The build is one chain of crates, and most 
 | With boxing | 53 | 72 | 60 |
 | With four units too | 67 | 90 | 82 |
 
-So fewer units give back in time much of what boxing gained. We took the size. Before boxing, `-Z time-passes` gave the host 7 s of type checking, 12 s of borrow checking and 40 s of collecting generic code.
+The whole build took 324 s against the 339 s of `51536816`, [once each, side by side on 16 cores](../runs/format-7-in-turn.md). **So that aim is missed too.**
+Fewer units give back in time much of what boxing gained. We took the size. Before boxing, `-Z time-passes` gave the host 7 s of type checking, 12 s of borrow checking and 40 s of collecting generic code.
 We had guessed that proving nested futures `Send` was the cost.

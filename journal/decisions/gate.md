@@ -79,3 +79,23 @@ Each run was of a fresh clone with no `target` folder, with `bash .ci/run`, and 
 
 The first run showed that `nice` counted for nothing. Each stage had a session of its own, and Linux shares the cores equally between sessions. In the second, clippy waited
 for the product's build to release cargo's lock, and the tests waited for clippy, which cost a minute. Both are mended.
+
+## From 32 minutes to 23
+
+By `51536816` the gate had grown to 32 minutes and 43 GB. The aim was 20 minutes and 30 GB, with the outside checker in it. **Both are missed.**
+A fresh clone of `0ca74f57` took 23 min 2 s, and the disk grew by 35.5 GB at its peak. That includes about 3 GB of old builds that were being made beside it, at idle priority.
+
+These changes were not timed apart.
+
+| Change | What it does |
+| --- | --- |
+| Format 5 is a committed export, and no longer a build | One old build is left. It still ends last among the builds, at 429 s, 61 s after the others. |
+| SeaweedFS gets 78 tests in place of about 500 | It takes 153 s on 4 cores. `seaweedfs_all` has the rest. |
+| The release build replaces the third build of the dev profile | Its size is checked, and users' own binary is tested. The stages that had run with assertions now use the tests' binary, and keep those. |
+| That build has 8 cores of its own | With all cores shared, every stage in real time had waited 140 s for its serial end, on a busy computer. |
+| Most known bugs with scripts were fixed | `known_bugs` takes 78 s on 6 cores. |
+| Added: four mixes of the outside checker, and a short benchmark | They take 178 s and 107 s, on 8 cores or more. |
+
+The builds take 7 minutes, and the stages in real time 16, in which nearly every core is taken. The largest are `linux` (577 s on 14 cores), `tests` (593 s on 10) and `trials` (579 s on 8).
+Most of those tests wait, so the next three minutes would have to come from running more of them on each core. That was not tried. Two runs at a load of 60 to 140 suggest the risk:
+one test of floods was refused for lack of CPU, and one of an SDK ran out of time. Both passed on the quiet computer.
