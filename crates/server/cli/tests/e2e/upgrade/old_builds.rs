@@ -122,18 +122,24 @@ async fn check_data(lab: &Lab, client: &Client, left: &Left) {
     lab.create_linux("fresh", "").await;
     std::fs::write(lab.dir().join("letter"), "hello").unwrap();
     succeeds(&mut lab.cli("cp letter fresh:/var/tmp/letter")).await;
+    // It has its image's agent until it boots, and then this build's.
+    check_logins(lab, left.spare_ssh_servers).await;
     succeeds(&mut lab.cli("reboot fresh")).await;
-    // If its agent has no SSH server, the first login brings one, and the second finds it.
+    check_logins(lab, 1).await;
+    assert_eq!(lab.sh("fresh", "cat /var/tmp/letter").await, "hello");
+    client.delete("fresh").await.unwrap();
+}
+
+/// Logs in to `fresh` twice. If its agent has no SSH server, the first login brings one, and the second finds it.
+async fn check_logins(lab: &Lab, spare_servers: u32) {
     for _ in 0..2 {
         let seen =
             succeeds(lab.cli("ssh fresh").arg("echo $USER $HOME; cat /var/tmp/letter")).await;
         assert_eq!(seen, "user /home/user\nhello");
     }
     let servers = "cat /proc/[0-9]*/comm | grep -c guest-ssh || true";
-    let spare = left.spare_ssh_servers.to_string();
+    let spare = spare_servers.to_string();
     until("the servers have ended", async || lab.sh("fresh", servers).await == spare).await;
-    assert_eq!(lab.sh("fresh", "cat /var/tmp/letter").await, "hello");
-    client.delete("fresh").await.unwrap();
 }
 
 async fn linux_data_opens_whole(format: u32) {
