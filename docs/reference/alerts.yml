@@ -1,5 +1,5 @@
 # Example alerts for Prometheus. They expect every host to be scraped at /metrics, by a job named
-# `roost`. docs/guide/running-a-fleet.md says what to do when things fail. The thresholds suit an
+# `roost`. docs/guide/runbook.md says what to do when things fail. The thresholds suit an
 # object store like S3.
 groups:
   - name: roost-fleet

@@ -85,7 +85,7 @@ drain that stalls between saving and releasing will be taken for a suspend. Noth
 
 `scripts/time-e2b`, on `roost dev` with 3 hosts; 15 rounds; a 256 MiB guest under software emulation.
 This was a development build on a shared 32-core machine with a load average of 95, so take them as
-upper bounds. [The benchmark of Linux guests](../../docs/guide/working-in-a-machine.md) is the place for wakes.
+upper bounds. [The benchmark of Linux guests](../../docs/guide/harness.md) is the place for wakes.
 
 | | least, ms | median | most |
 | --- | --- | --- | --- |

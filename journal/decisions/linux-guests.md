@@ -1,7 +1,7 @@
 # Linux guests
 
 All figures are from a shared 32-core virtual machine at a load average of 45 to 150, with QEMU 10.0
-under software emulation and a 256 MiB guest. Take times as ±30%. docs/guide/working-in-a-machine.md has the benchmark.
+under software emulation and a 256 MiB guest. Take times as ±30%. docs/guide/harness.md has the benchmark.
 
 ## The problem
 

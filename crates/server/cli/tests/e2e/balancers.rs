@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::harness::*;
 
-const GUIDE: &str = include_str!("../../../../../docs/guide/running-a-fleet.md");
+const GUIDE: &str = include_str!("../../../../../docs/guide/installing.md");
 const DOMAIN: &str = "machines.example.com";
 /// Ports of the fleet's own address that no host has.
 const FRONT_PORT: u16 = 20_443;
