@@ -1,6 +1,6 @@
 # L1962. Many watchers of a busy directory get a guest's program killed
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of [the stated limits](../decisions/stated-limits.md), as K8. It is what [L58](L58-unread-changes-fill-a-guest.md) had left.
 
@@ -25,15 +25,21 @@ for each watcher. In the fourth case the kernel held 150 MB for it.
 
 ## What was considered
 
-None of these was built.
-
-| Option | Why not, or not yet |
+| Option | Why not |
 | --- | --- |
 | Lower `fs.inotify.max_queued_events`. | It binds the guest's own programs too, and one watcher alone would have gaps that it now has not. |
 | Give the agent more of the processor. | It bounds nothing while the agent waits for the disk, and any transfer could then starve the commands. |
-| Give all watchers one queue in the kernel. | This is the likeliest fix, since that queue takes 8 MiB at most. The watchers would have to share the kernel's watches, and its overflows. |
+| Measure the queues, and empty the longest. | The bound would hold only while the agent runs, and one turn of a writer can queue tens of megabytes. |
 
-## Known issue
+## Fix
 
-Dozens of E2B's watchers on a directory in which files change quickly can use up a small guest's memory, so that its largest program is killed. `roost logs` names that program.
-Stop the watchers that you no longer need. `testing/blackbox/known-bugs/run L1962` shows it.
+All watchers share one queue in the kernel, which takes 8 MiB at most (`crates/guest/agent/src/files/watch/queue.rs`). A directory has one
+watch there for as long as any watcher needs it. One task takes the events in, for streams too.
+
+## Test
+
+`many_watchers_of_a_busy_directory_leave_a_program_its_memory`, end to end, and `the_kernel_keeps_one_copy_of_a_change_however_many_watchers_there_are`.
+
+## Cost
+
+If the agent falls 16,384 changes behind, every watcher is told of a gap, even one whose own directory was quiet. A machine gets the fix at its next boot.

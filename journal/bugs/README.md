@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 727: 690 fixed, 22 open, 2 assumed, 13 limit.
+There are 727: 691 fixed, 21 open, 2 assumed, 13 limit.
 
 ## Lost data
 
@@ -144,7 +144,7 @@ There are 727: 690 fixed, 22 open, 2 assumed, 13 limit.
 | L1913 | [A host that was told to exit dropped guests that were being handed over](L1913-exit-cuts-a-hand-over-short.md) | fixed |  |
 | L1960 | [Commands with long arguments filled the agent, and got other programs killed](L1960-long-arguments-fill-the-agent.md) | fixed |  |
 | L1961 | [The agent kept the memory of each long listing](L1961-long-listings-stay-in-the-agent.md) | fixed |  |
-| L1962 | [Many watchers of a busy directory get a guest's program killed](L1962-lagging-watchers-kill-a-program.md) | open |  |
+| L1962 | [Many watchers of a busy directory get a guest's program killed](L1962-lagging-watchers-kill-a-program.md) | fixed |  |
 
 ## Security
 

@@ -53,4 +53,4 @@ Beside ten that had stalled, 512 KiB took 0.21 s with `TCP_QUICKACK` after each 
 
 ## What is not counted
 
-The kernel's queue of each watcher ([L1962](../bugs/L1962-lagging-watchers-kill-a-program.md)), the paths that a recursive watcher knows, and the names of one long listing while it runs.
+The kernel's one queue for all watchers, of 8 MiB at most ([L1962](../bugs/L1962-lagging-watchers-kill-a-program.md)), the paths that a recursive watcher knows, and the names of one long listing while it runs.

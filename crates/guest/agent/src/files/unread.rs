@@ -5,6 +5,7 @@ use std::io;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::messages::cannot_keep;
 use crate::protocol::filesystem::Change;
@@ -16,6 +17,7 @@ use crate::window::Window;
 pub struct Unread {
     room: Room,
     state: Mutex<State>,
+    news: Notify,
 }
 
 struct State {
@@ -24,6 +26,8 @@ struct State {
     has_gap: bool,
     /// Why there will be no more after those.
     failure: Option<RpcError>,
+    /// Whether nobody will read any more.
+    is_closed: bool,
 }
 
 /// Some changes in JSON, each on a line.
@@ -35,7 +39,28 @@ pub struct Changes {
 impl Unread {
     pub fn new(room: &Room) -> Self {
         let changes = Changes { lines: room.spool(), count: 0 };
-        Self { room: room.clone(), state: State { changes, has_gap: false, failure: None }.into() }
+        let state = State { changes, has_gap: false, failure: None, is_closed: false }.into();
+        Self { room: room.clone(), state, news: Notify::new() }
+    }
+
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
+    }
+
+    /// Ends the wait of [`Self::announced`], if there is anything to take.
+    pub fn announce(&self) {
+        let state = self.state.lock();
+        if !state.changes.is_empty() || state.has_gap || state.failure.is_some() {
+            self.news.notify_one();
+        }
+    }
+
+    pub async fn announced(&self) {
+        self.news.notified().await;
     }
 
     /// A gap lasts until it has been told, or else later changes would put that off for ever.

@@ -1,5 +1,6 @@
 //! Watchers, on a directory of this computer.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
 
@@ -7,6 +8,7 @@ use rustix::fs::CWD;
 
 use super::*;
 use crate::files::tests::Home;
+use crate::protocol::filesystem::Change;
 use crate::tuning::MAX_UNREAD_CHANGES;
 use crate::window::Window;
 
@@ -173,4 +175,47 @@ async fn a_watcher_finds_the_directories_that_were_made_while_the_kernel_dropped
     assert_eq!(poll(&watchers, &watcher).await.unwrap_err().code, Code::DataLoss);
     fs::create_dir(home.path("src/new")).unwrap();
     assert_eq!(poll(&watchers, &watcher).await.unwrap()[0].name, "src/new");
+}
+
+/// For each of this process's queues that watches `path`, how many directories it watches.
+fn kernel_watches(path: &std::path::Path) -> Vec<usize> {
+    let inode =
+        format!(" ino:{:x} ", std::os::unix::fs::MetadataExt::ino(&path.metadata().unwrap()));
+    let descriptors = fs::read_dir("/proc/self/fdinfo").unwrap();
+    let infos = descriptors.filter_map(|it| fs::read_to_string(it.unwrap().path()).ok());
+    infos.filter(|it| it.contains(&inode)).map(|it| it.matches("inotify wd:").count()).collect()
+}
+
+#[tokio::test]
+async fn the_kernel_keeps_one_copy_of_a_change_however_many_watchers_there_are() {
+    let (home, watchers) = (Home::new(), Watchers::default());
+    let mut all = Vec::new();
+    for _ in 0..MAX_POLLED_WATCHERS {
+        all.push(watchers.create(&home.user(), recursive(".")).await.unwrap());
+    }
+    assert_eq!(kernel_watches(&home.path(".")).len(), 1);
+    fs::create_dir(home.path("new")).unwrap();
+    for watcher in &all {
+        assert_eq!(poll(&watchers, watcher).await.unwrap()[0].name, "new");
+    }
+}
+
+#[tokio::test]
+async fn watchers_of_one_directory_begin_and_end_apart() {
+    let (home, watchers) = (Home::new(), Watchers::default());
+    let names = async |watcher: &Watcher| {
+        Vec::from_iter(poll(&watchers, watcher).await.unwrap().into_iter().map(|it| it.name))
+    };
+    fs::create_dir_all(home.path("top/sub")).unwrap();
+    let outer = watchers.create(&home.user(), recursive("top")).await.unwrap();
+    fs::create_dir(home.path("top/sub/early")).unwrap();
+    let inner = watchers.create(&home.user(), recursive("top/sub")).await.unwrap();
+    assert_eq!(names(&outer).await, ["sub/early"]);
+    assert_eq!(kernel_watches(&home.path("top/sub")), [3]);
+
+    watchers.remove(&outer).unwrap();
+    assert!(names(&inner).await.is_empty());
+    assert_eq!(kernel_watches(&home.path("top/sub")), [2]);
+    fs::create_dir(home.path("top/sub/early/late")).unwrap();
+    assert_eq!(names(&inner).await, ["early/late"]);
 }

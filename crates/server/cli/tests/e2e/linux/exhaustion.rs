@@ -130,6 +130,24 @@ async fn hundreds_of_calls_on_the_agent_and_a_huge_one_leave_a_program_its_memor
 }
 
 #[tokio::test]
+async fn many_watchers_of_a_busy_directory_leave_a_program_its_memory() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "mkdir watched").await;
+    let mut program = Talk::start(script(&lab, "", LARGE_PROGRAM));
+    program.hear().await.unwrap();
+    let watch =
+        Request::machine("49983-vole", Method::POST, "/filesystem.Filesystem/CreateWatcher");
+    let watch = watch.json(&json!({"path": "watched"}));
+    for _ in 0..64 {
+        retried(async || lab.client(0).call(&watch).await).await;
+    }
+    lab.sh("vole", "seq -f watched/%0240g 1500 | xargs touch; touch go").await;
+    program.child.stdin = None;
+    assert_eq!(program.hear().await.as_deref(), Some("0"));
+}
+
+#[tokio::test]
 async fn the_agent_does_not_keep_long_arguments_in_memory() {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;
