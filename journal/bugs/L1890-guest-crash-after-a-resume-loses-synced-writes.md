@@ -16,7 +16,7 @@ The oracle excused that too, as a guest that does not sync.
 
 ## Fix
 
-The guest's first write to its root disk begins that sync, and answers and packets wait for it, for at most 2.25 s. No commit is needed. A guest that only reads is not held up.
+The guest syncs as soon as it is resumed, and no answer or packet leaves until it has. No commit is needed. If it crashes before that, its start has failed, and nobody has seen its writes.
 
 ## Test
 
@@ -24,9 +24,4 @@ The guest's first write to its root disk begins that sync, and answers and packe
 
 ## Cost
 
-After such a resume, one answer may wait for one sync.
-
-## What is left
-
-A guest that crashes before that sync has ended, or that has finished none for a minute, still goes back to its saved memory. Its root disk lacks old files, and that memory lacks its
-last writes, so no state has both. `disk-flushed` now says so.
+After such a resume, the first answer waits for one sync. A flush usually saves an empty cache, which needs none.

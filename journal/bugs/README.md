@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 727: 691 fixed, 21 open, 2 assumed, 13 limit.
+There are 727: 692 fixed, 21 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -138,7 +138,7 @@ There are 727: 691 fixed, 21 open, 2 assumed, 13 limit.
 | L1890 | [A guest that crashed just after a failover lost writes that it had synced](L1890-guest-crash-after-a-resume-loses-synced-writes.md) | fixed |  |
 | L1891 | [A fleet that an import founded did not know which hosts could resume its memory](L1891-import-changes-the-fleets-processors.md) | fixed |  |
 | L1892 | [A large guest that gave way in a shortage was copied at once](L1892-large-guest-is-copied-at-once-in-a-shortage.md) | fixed |  |
-| L1893 | [A file from the last instant before a sleep can be lost soon after the wake](L1893-files-of-the-last-instant-before-a-sleep.md) | limit |  |
+| L1893 | [A file from the last instant before a sleep could be lost soon after the wake](L1893-files-of-the-last-instant-before-a-sleep.md) | fixed |  |
 | L1910 | [An imported machine was restored, unasked, to a checkpoint from its old fleet](L1910-imported-checkpoint-is-restored-unasked.md) | fixed |  |
 | L1911 | [A guest that waited behind others was lost, though its host was back in time](L1911-queued-guest-is-no-longer-awaited.md) | fixed |  |
 | L1913 | [A host that was told to exit dropped guests that were being handed over](L1913-exit-cuts-a-hand-over-short.md) | fixed |  |

@@ -31,17 +31,29 @@ an answer has relied on it: by a write to the volume, by a root disk that goes a
 | Only a sync counts for files. | Not built. It is the simplest. But every periodic flush leaves some file in the cache, so every failover would wait for a sync and a commit. A guest whose sync hangs on some filesystem of its own would stop, though it can be saved whole. |
 | Hold the volume's commit until the root disk has been synced and flushed. | Not built. Init's sync covers the volume too, so the two would wait for each other, and machines keep their old inits. |
 | Store the date of the last sync with the memory, so that a quick failover need not wait. | Not built. A wall clock would decide whether an answer may leave. |
-| **A capture counts only while the host alone can drop it.** | Chosen. With a volume the sync is needed too. Without one, the host drops memory only for a disk whose sync is under 58 s old, and from that decision on it answers by that disk. |
+| A capture counts while the host alone can drop it. | Built first, and [narrowed since](#no-capture-stands-in-for-a-sync). With a volume the sync is needed too. Without one, the host drops memory only for a disk whose sync is under 58 s old, and from that decision on it answers by that disk. |
 
 A flush first has the guest sync, and waits 2 s at most for that. So the disk that goes with saved memory is nearly as recent, and a guest that then hangs still has its disk flushed and its memory expired as usual.
 
+## No capture stands in for a sync
+
+At first a guest that could not sync went on answering for as long as it could be captured. That cost `disk-flushed` and `flush-minute` an exception each, and had to: the old files were
+only in the saved memory, the last writes only on the disk, and no state had both when the guest died or its disk was late. So the three promises hold together only if the disk that the host holds
+is itself recent at every answer. That is now required, and both exceptions are gone. A capture still stands in for the *commit* of that disk, so a failover without a volume waits for none.
+
+| Option | Outcome |
+| --- | --- |
+| Let the disk go, and keep the memory as a checkpoint. | Not built. The machine would lack files of any age, which breaks `disk-minute`. |
+| Hold answers only while the disk has a write that no capture has. | Not built. No client could see a loss, but a background job's synced writes would still go back. |
+| **Require the sync, and keep other filesystems from holding it up.** | Chosen. After 2 s the host asks init for the root disk alone, so a hung network mount or a flooded volume stops no answer. |
+
+A guest that is resumed with cached files and dies before its first sync goes back to its memory. It has answered nothing, so that is a start that has failed, as in `51536816`.
+
 ## What it costs
 
-- A guest that can neither sync nor be captured stops answering. That was rejected once, for the sake of a server that is well beside a hung init. But such answers broke the promise.
-- If a guest has lived on captures alone for a minute, or was resumed unsynced and never syncs, its root disk is flushed only with its memory. Two promises meet here, and `flush-minute` gives way:
-  a crash then loses at most the writes of the last 58 s before the last answer, where a disk alone could lose files of any age. If only that guest crashes, it goes back to its saved memory.
-- After a crash, a resumed machine with a volume syncs and is captured before its first answer. So is a fork with a volume whose parent served a request during the fork.
-- A sync covers the volume too. So a machine with a volume stops answering if its sync takes over about 35 s, as when it floods that volume over a narrow link.
+- A guest that cannot sync its root disk stops answering. That was rejected once, for the sake of a server that is well beside a hung init. But such answers broke the promise.
+- With an init from before format 7, any filesystem that hangs the sync does that too.
+- A guest that is resumed with cached files syncs before its first answer. With a volume it is then captured too, if the sync wrote anything.
 - Guests with `sleep_while_waiting` now sync as well. Up to 0.4 s of CPU around a sync does not count as work.
 
 ## Long ride-outs
@@ -49,10 +61,22 @@ A flush first has the guest sync, and waits 2 s at most for that. So the disk th
 The assumed 10 s did not fit beside an outage of 47 s. A sync just before each flush needs no such allowance, so the longest ride-out fits, with a flush every 5 s. A host that is told `--ride-out-s 55`
 flushes its probes that often too. If a flush is late all the same, the recovery point holds that machine's answers before the ride-out has ended. So no value had to be refused.
 
-## What is still dated by the wake
+An outage and a slow flush share the one minute, and did in `51536816` too. The only way to answer longer is to give memory up before it is late: after 10 s with the longest ride-out.
+A crash would then boot machines that `linux-crash` promises to resume, so that was not built. Held answers cost only time. The promises list this among the facts that limit any system.
 
-A program may write a file between the start of a sleep's sync and the stop. That file is in the saved memory, and its minute counts from the wake. A sleep syncs again if a request was in the guest meanwhile, so
-no client has heard of such a file before the sleep. To know that there is none, init would have to report its cache once it has parked. To assume that there is one would put a commit into every warm wake of a machine with a volume.
+## An empty cache
+
+A program may write a file between the start of a sleep's sync and the stop ([L1893](../bugs/L1893-files-of-the-last-instant-before-a-sleep.md)).
+
+| Option | Outcome |
+| --- | --- |
+| Assume that there is such a file. | It is the fallback. By itself it would put a sync into every wake, and often a commit if there is a volume. |
+| Freeze the commands at every sleep, in one call that syncs and parks. | Not built. The freezer wakes every thread twice, once on the path of the wake, and fails `epoll_wait` with `EINTR`. And the gate would be shut for the sync. |
+| Freeze the filesystem. | Not built. Its thaw writes the superblock, so every wake would change the disk. |
+| Read the kernel's count of dirty pages once parked. | Not built. Each processor keeps a part of that count to itself, and a new empty file is only in the journal. |
+| **Compare the cgroups' CPU time at the start of the sync and once parked.** | Chosen. It is exact, and the answer is a word in the mailbox, so it costs no call. Only a guest whose programs ran through two syncs is frozen. |
+
+A process that root has moved into the top cgroup is not seen. Init is there, and Linux keeps no exact time for that cgroup's own tasks.
 
 ## One stager
 

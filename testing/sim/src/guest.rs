@@ -176,6 +176,7 @@ impl Driver for SimDriver {
         report_if_dropped(world, &io.launch.name);
         let (id, moment) = world.oracle().guest_started(&io.launch, self.process, found);
         let state = GuestState { moment, touched: BTreeSet::new() };
+        let has_cached_files = world.oracle().has_cached_files(id);
         io.dirty.lock().extend(io.launch.resume.is_none().then_some((0, moment.memory.0)));
         let guest = Arc::new(SimGuest {
             id,
@@ -193,6 +194,7 @@ impl Driver for SimDriver {
             outgrows_flushes: Mutex::default(),
             cache: Arc::default(),
             files: Arc::default(),
+            was_saved_with_cached_files: Mutex::new(has_cached_files),
             is_hung_up: Mutex::default(),
             has_job: Mutex::default(),
             never_parks: Mutex::new(*world.no_guest_parks.lock()),
@@ -259,6 +261,7 @@ pub struct SimGuest {
     outgrows_flushes: Mutex<bool>,
     cache: Arc<Mutex<Cache>>,
     files: Arc<Mutex<Files>>,
+    was_saved_with_cached_files: Mutex<bool>,
     is_hung_up: Mutex<bool>,
     has_job: Mutex<bool>,
     never_parks: Mutex<bool>,
@@ -277,6 +280,7 @@ struct Cache {
     refill: Vec<(Work, Duration)>,
     is_syncing: bool,
     syncs_done: u64,
+    has_hung_mount: bool,
     /// What it does at the very end of its next sync, which that sync misses.
     afterthought: Option<Work>,
 }
@@ -627,6 +631,11 @@ impl SimGuest {
         self.cache.lock().refill = vec![(work, time); count];
     }
 
+    /// Has a filesystem of its own hang every sync but one of the root disk alone.
+    pub fn hang_a_mount(&self) {
+        self.cache.lock().has_hung_mount = true;
+    }
+
     /// Has it do `work` just as its next sync ends.
     pub fn work_after_sync(&self, work: Work) {
         self.cache.lock().afterthought = Some(work);
@@ -777,6 +786,14 @@ impl Guest for SimGuest {
     }
 
     async fn flush_caches(&self) -> Result<(), GuestError> {
+        if self.cache.lock().has_hung_mount {
+            self.scope.cancelled().await;
+            return Err(GuestError::Gone);
+        }
+        self.flush_root_cache().await
+    }
+
+    async fn flush_root_cache(&self) -> Result<(), GuestError> {
         let began = self.io.world.now();
         self.io.world.oracle().count("syncs");
         self.size.until_unhalted(&self.io.env).await;
@@ -795,10 +812,17 @@ impl Guest for SimGuest {
             self.io.world.oracle().guest_synced(self.id, began);
             let afterthought = self.cache.lock().afterthought.take();
             if let Some(work) = afterthought {
-                let _ = self.io.work(self.id, &mut *self.state.lock().await, work).await;
+                let state = &mut *self.state.lock().await;
+                if self.io.work(self.id, state, work).await.is_ok() && self.has_caches() {
+                    self.io.world.oracle().guest_cached_a_file(self.id, state.moment.memory);
+                }
             }
         }
         Ok(())
+    }
+
+    fn was_saved_with_cached_files(&self) -> bool {
+        self.has_caches() && *self.was_saved_with_cached_files.lock()
     }
 
     /// Its requests need no connection, so none is cut off.
@@ -865,6 +889,9 @@ impl Guest for SimGuest {
         launch.memory.set_working_set(touched.collect());
         let devices = device_state(state.moment.memory);
         world.oracle().guest_captured(self.id, state.moment);
+        let has_cached_files = world.oracle().has_cached_files(self.id);
+        *self.was_saved_with_cached_files.lock() =
+            has_cached_files || !self.cache.lock().writes.is_empty() || self.is_writing_files();
         *self.pause.lock() = Some(state);
         Ok((devices, !*self.never_parks.lock() && !self.is_halted()))
     }

@@ -29,6 +29,7 @@ use crate::tuning::{
     OVERCOUNTED_BYTES, REPORTED_BLOCK_BYTES,
 };
 
+pub(crate) const ROOT: &str = "/sys/fs/cgroup";
 pub(crate) const MACHINE: &str = "/sys/fs/cgroup/machine";
 const AGENT: &str = "/sys/fs/cgroup/machine/agent";
 pub(crate) const COMMANDS: &str = "/sys/fs/cgroup/machine/commands";
@@ -76,7 +77,7 @@ pub(crate) fn set_up() -> anyhow::Result<u64> {
         fs::create_dir(cgroup)?;
     }
     let settings = [
-        ("/sys/fs/cgroup", "cgroup.subtree_control", "+cpu +memory +pids".into()),
+        (ROOT, "cgroup.subtree_control", "+cpu +memory +pids".into()),
         (MACHINE, "cgroup.subtree_control", "+cpu +memory +pids".into()),
         // Memory is counted for all commands together: the page cache outlives a command, and would
         // keep its memory cgroup from being freed.

@@ -7,6 +7,7 @@
 #![deny(clippy::print_stderr, clippy::print_stdout, reason = "see `console`")]
 
 pub mod accounts;
+mod activity;
 pub mod cgroups;
 mod console;
 pub mod defaults;

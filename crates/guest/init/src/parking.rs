@@ -17,9 +17,11 @@ use roost_types::PAGE_BYTES;
 use roost_types::codec::Format;
 
 use crate::protocol::Refresh;
-use crate::protocol::mailbox::{EMPTY, MESSAGE_BYTES, POSTED};
-use crate::sys;
+use crate::protocol::mailbox::{
+    CACHE_AT, CACHE_IS_EMPTY, CACHE_MAY_HAVE_FILES, EMPTY, MESSAGE_BYTES, POSTED,
+};
 use crate::tuning::{PARK_TIMEOUT, SPINS_PER_CLOCK_READ};
+use crate::{activity, sys};
 
 const FRAME_NUMBER: u64 = (1 << 55) - 1;
 
@@ -29,12 +31,16 @@ struct Mailbox {
     state: AtomicU64,
     length: AtomicU8,
     message: [AtomicU8; MESSAGE_BYTES],
+    cache: AtomicU64,
 }
+
+const _: () = assert!(std::mem::offset_of!(Mailbox, cache) == CACHE_AT);
 
 static MAILBOX: Mailbox = Mailbox {
     state: AtomicU64::new(EMPTY),
     length: AtomicU8::new(0),
     message: [const { AtomicU8::new(0) }; MESSAGE_BYTES],
+    cache: AtomicU64::new(CACHE_MAY_HAVE_FILES),
 };
 
 /// The nonce of the call for which the holders are to spin, or else [`EMPTY`].
@@ -96,6 +102,8 @@ pub fn open(nonce: u64, holders: &[Holder], page_table: &File) -> io::Result<u64
     MAILBOX.state.store(nonce, SeqCst);
     let (page, mut entry) = (std::ptr::from_ref(&MAILBOX).addr() / PAGE_BYTES, [0; 8]);
     page_table.read_exact_at(&mut entry, 8 * page as u64)?;
+    let cache = if activity::is_cache_empty() { CACHE_IS_EMPTY } else { CACHE_MAY_HAVE_FILES };
+    MAILBOX.cache.store(cache, SeqCst);
     Ok(u64::from_le_bytes(entry) & FRAME_NUMBER)
 }
 

@@ -129,8 +129,11 @@ pub enum Call {
     /// Keeps this shell command running, in place of any other.
     Service(Option<String>),
     /// Stops every command, and then syncs the root disk and the volume. The commands run on soon
-    /// after the last repeat of this call.
+    /// after the last repeat of this call, or when the guest is next unparked.
     Freeze,
+    /// Syncs the root disk alone, even while a [`Call::Sync`] waits for another filesystem. An init from
+    /// before format 7 does not reply.
+    SyncRoot,
 }
 
 /// What a guest cannot know after a sleep.
@@ -156,6 +159,12 @@ pub mod mailbox {
     pub const POSTED: u64 = 1;
     /// Room for the longest name.
     pub const MESSAGE_BYTES: usize = 120;
+    /// Where a parked guest has a word that tells of its cache. An init from before format 7 has zero there.
+    pub const CACHE_AT: usize = 136;
+    /// That word if no program has run since the last [`Call::Sync`](super::Call::Sync) began.
+    pub const CACHE_IS_EMPTY: u64 = 1;
+    /// That word otherwise.
+    pub const CACHE_MAY_HAVE_FILES: u64 = 2;
 
     /// The start of the page, with this refresh in it.
     pub fn posted(refresh: &Refresh) -> Vec<u8> {

@@ -56,7 +56,7 @@ pub fn serve(
     let awake = [File::open(AWAKE_LOCK)?, File::open(AGENT_AWAKE_LOCK)?];
 
     let replies = socket.try_clone()?;
-    let syncer = Syncer::start(move |number, value| reply(&replies, number, value))?;
+    let mut syncer = Syncer::start(move |number, value| reply(&replies, number, value))?;
 
     // A page that had to be read from the disk would let others run before the reseeding.
     sys::keep_resident()?;
@@ -74,6 +74,7 @@ pub fn serve(
                     reply(&socket, number, refresher.apply(it, advance_clock).is_ok().into());
                 }
                 Call::Sync => syncer.sync(number),
+                Call::SyncRoot => syncer.sync_root(number),
                 Call::Freeze => syncer.freeze_and_sync(number),
                 Call::Service(command) => {
                     service.declare(command);
@@ -88,6 +89,7 @@ pub fn serve(
                     let refresh = page.and_then(|_| parking::wait(nonce));
                     let _ = refresh.map(|it| refresher.apply(it, set_clock));
                     parking::close();
+                    syncer.thaw();
                 }
             }
             if script.take_if_due(refresher.name()) {

@@ -1,64 +1,102 @@
 //! Writing the filesystems' caches to their disks, when the host asks.
 //!
 //! A guest that is about to be ended is also *frozen*: its commands are stopped, so that they write
-//! nothing after its last sync. That lasts only while the host keeps asking, so no lost datagram and
-//! no snapshot can leave it so.
+//! nothing after its last sync. So is one that is about to be saved, if its commands keep running. That
+//! lasts only while the host keeps asking, so no lost datagram and no snapshot can leave it so.
 
 use std::fs::{self, File};
 use std::io;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Instant;
 
 use crate::cgroups::{self, COMMANDS};
 use crate::protocol::FREEZES;
 use crate::tuning::{FREEZE_CHECK_INTERVAL, FREEZE_TIMEOUT, THAW_AFTER};
-use crate::{hosts, volume};
+use crate::{activity, hosts, volume};
+
+/// The number of a call, and what it asks for.
+type Job = (u32, fn());
 
 /// The handle of the threads that sync and freeze. A sync may take long, and must not hold up the
 /// refresh after a sleep that cut it short. No method waits, since the host repeats its calls.
 pub struct Syncer {
-    /// The number of a call, and what it asks for.
-    syncs: SyncSender<(u32, fn())>,
-    freezes: SyncSender<()>,
+    syncs: SyncSender<Job>,
+    root_syncs: SyncSender<Job>,
+    /// Takes whether the commands are to be frozen.
+    freezes: Sender<bool>,
+    may_be_frozen: bool,
 }
 
 impl Syncer {
     /// `reply` is given the number of each call that is done, and the value to answer it with.
-    pub fn start(reply: impl Fn(u32, u64) + Send + 'static) -> io::Result<Self> {
-        let (syncs, wanted) = mpsc::sync_channel::<(u32, fn())>(1);
-        std::thread::Builder::new().spawn(move || {
-            let mut last = None;
-            for (number, sync) in wanted {
-                // One sync serves all the repeats of a call.
-                if last.replace(number) != Some(number) {
-                    hosts::save();
-                    sync();
+    pub fn start(reply: impl Fn(u32, u64) + Send + Sync + 'static) -> io::Result<Self> {
+        let reply = Arc::new(reply);
+        let start_thread = || {
+            let ((syncs, wanted), reply) = (mpsc::sync_channel::<Job>(1), reply.clone());
+            let serve = move || {
+                let mut last = None;
+                for (number, sync) in wanted {
+                    // One sync serves all the repeats of a call.
+                    if last.replace(number) != Some(number) {
+                        sync();
+                    }
+                    reply(number, FREEZES);
                 }
-                reply(number, FREEZES);
-            }
-        })?;
-        let (freezes, wanted) = mpsc::sync_channel(1);
+            };
+            std::thread::Builder::new().spawn(serve).map(|_| syncs)
+        };
+        let (freezes, wanted) = mpsc::channel();
         std::thread::Builder::new().spawn(move || freeze_while_asked(&wanted))?;
-        Ok(Self { syncs, freezes })
+        Ok(Self {
+            syncs: start_thread()?,
+            root_syncs: start_thread()?,
+            freezes,
+            may_be_frozen: false,
+        })
     }
 
     pub fn sync(&self, number: u32) {
-        let _ = self.syncs.try_send((number, rustix::fs::sync));
+        let _ = self.syncs.try_send((number, sync_all));
     }
 
-    pub fn freeze_and_sync(&self, number: u32) {
-        let _ = self.freezes.try_send(());
+    pub fn sync_root(&self, number: u32) {
+        let _ = self.root_syncs.try_send((number, || sync_only(&["/"])));
+    }
+
+    pub fn freeze_and_sync(&mut self, number: u32) {
+        self.may_be_frozen = self.freezes.send(true).is_ok();
         let _ = self.syncs.try_send((number, sync_once_frozen));
+    }
+
+    pub fn thaw(&mut self) {
+        if std::mem::take(&mut self.may_be_frozen) {
+            let _ = self.freezes.send(false);
+        }
     }
 }
 
-fn freeze_while_asked(calls: &Receiver<()>) {
+fn freeze_while_asked(calls: &Receiver<bool>) {
     // Root may have removed the cgroup, and then only the sync is made.
     let set_frozen = |value| drop(fs::write(format!("{COMMANDS}/cgroup.freeze"), value));
-    while calls.recv().is_ok() {
+    for _ in calls.iter().filter(|freezes| *freezes) {
         set_frozen("1");
-        while calls.recv_timeout(THAW_AFTER).is_ok() {}
+        while calls.recv_timeout(THAW_AFTER) == Ok(true) {}
         set_frozen("0");
+    }
+}
+
+fn sync_all() {
+    activity::note_sync(|| {
+        hosts::save();
+        rustix::fs::sync();
+    });
+}
+
+fn sync_only(mount_points: &[&str]) {
+    hosts::save();
+    for disk in mount_points.iter().filter_map(|path| File::open(path).ok()) {
+        let _ = rustix::fs::syncfs(disk);
     }
 }
 
@@ -72,7 +110,5 @@ fn sync_once_frozen() {
         std::thread::sleep(FREEZE_CHECK_INTERVAL);
     }
     // A sync of every filesystem would wait for ever for one that a frozen command serves.
-    for disk in ["/", volume::MOUNT_POINT].into_iter().filter_map(|path| File::open(path).ok()) {
-        let _ = rustix::fs::syncfs(disk);
-    }
+    sync_only(&["/", volume::MOUNT_POINT]);
 }

@@ -290,9 +290,20 @@ pub trait Guest: Any + Send + Sync {
     }
 
     /// Has the guest write what it has cached to its disks, however long that takes. A capture does
-    /// not do this, and its disks are of use without its memory only if this came first.
+    /// not wait for this, and its disks are of use without its memory only if this came first.
     async fn flush_caches(&self) -> Result<(), GuestError> {
         Ok(())
+    }
+
+    /// Like [`Guest::flush_caches`], but if another filesystem is slow, only the root disk is waited for.
+    async fn flush_root_cache(&self) -> Result<(), GuestError> {
+        self.flush_caches().await
+    }
+
+    /// Whether its last capture, or else the one that it was resumed from, may hold files that the disks
+    /// lack. A program can write one between any sync and the pause, and only the guest can tell that none has.
+    fn was_saved_with_cached_files(&self) -> bool {
+        false
     }
 
     /// Like [`Guest::flush_caches`], for a guest that is then killed. Its programs may be kept from

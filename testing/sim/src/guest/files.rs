@@ -76,6 +76,11 @@ impl SimGuest {
         Some(world.now() - *oldest)
     }
 
+    pub(super) fn is_writing_files(&self) -> bool {
+        let files = self.files.lock();
+        files.on_disk_at.len() < files.written_at.len()
+    }
+
     /// Waits until the root disk has the files that have been written so far, or the guest is gone.
     pub(super) async fn sync_files(&self) {
         let count = self.files.lock().written_at.len();

@@ -289,9 +289,7 @@ impl Oracle {
             let has_every_write = saved.root == live.map_or(durable.root, |live| live.disks.root);
             let memory = durable.memory.filter(|_| saved.root == durable.root);
             let is_recovery = has_every_write && saved.memory == memory
-                || saved == durable
-                    && (old.may_lose_writes
-                        || self.may_have_files_only_in_memory(before, name, epoch));
+                || saved == durable && (old.may_lose_writes || self.awaits_first_sync(name, epoch));
             if has_failed && is_recovery {
                 if !self.may_be_ended_by_a_call(name) {
                     self.demand_old_files_in(saved, name, epoch);

@@ -7,10 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use roost_fence::record::Machine;
-use roost_types::{Epoch, Name};
+use roost_types::{Epoch, LogName, Name};
 
-use super::epoch_state::{EXPIRES_AFTER, FLUSHED_WITHIN, Saved};
+use super::epoch_state::{FLUSHED_WITHIN, Saved};
 use super::{GuestId, Moment, Oracle, demand};
 use crate::versions::Version;
 
@@ -20,8 +19,7 @@ pub(super) struct Files {
     files: VecDeque<File>,
     has_volume: bool,
     answered_at: Duration,
-    /// When the last finished sync began.
-    synced_at: Option<Duration>,
+    awaits_first_sync: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -43,29 +41,33 @@ impl Files {
         self.files.iter().find(|file| !is_saved(file)).map(|file| file.written_at)
     }
 
-    /// The oldest file that is only in the cache, and that a client may have heard of.
+    /// The oldest file that is only in the cache.
     pub fn oldest_cached(&self) -> Option<Duration> {
-        let cached = self.files.iter().find(|file| file.root.is_none())?;
-        Some(cached.written_at).filter(|at| *at <= self.answered_at)
+        self.files.iter().find(|file| file.root.is_none()).map(|file| file.written_at)
     }
 }
 
 impl Oracle {
     /// A guest is woken. If it is its epoch's first, it has the cache that its memory was saved with.
     pub(super) fn cache_was_woken(&mut self, guest: GuestId, memory: Version, has_volume: bool) {
-        let (now, name) = (self.now(), self.name_of(guest).clone());
+        let name = self.name_of(guest).clone();
+        let saved =
+            self.tail(&LogName::machine(&name)).and_then(|it| it.machine()?.saved.resume.as_ref());
+        let is_owing = saved.is_some_and(|it| it.is_unsynced);
         let inherited = self.captures.get(&(name, memory)).and_then(|it| it.oldest_cached_file);
         let Some(state) = self.epoch_state_of(guest) else { return };
         let (is_first, files) = (state.live.is_none(), &mut state.files);
         files.has_volume = has_volume;
-        // What was written in the last instant before a sleep is counted from the wake.
-        let is_unheard =
-            |file: &&mut File| file.root.is_none() && file.written_at > files.answered_at;
-        files.files.iter_mut().filter(is_unheard).for_each(|file| file.written_at = now);
         if let Some(written_at) = inherited.filter(|_| is_first) {
             files.files.push_back(File { written_at, memory, root: None });
             files.answered_at = written_at;
         }
+        files.awaits_first_sync = files.oldest_cached().is_some() || is_owing;
+    }
+
+    /// Whether the guest has files that no sync has put on its root disk.
+    pub(crate) fn has_cached_files(&mut self, guest: GuestId) -> bool {
+        self.epoch_state_of(guest).is_none_or(|it| it.files.oldest_cached().is_some())
     }
 
     pub(crate) fn guest_cached_a_file(&mut self, guest: GuestId, memory: Version) {
@@ -79,18 +81,18 @@ impl Oracle {
     pub(crate) fn guest_synced(&mut self, guest: GuestId, began: Duration) {
         let Some(state) = self.epoch_state_of(guest) else { return };
         let (Some(Moment { disks, .. }), saved) = (state.live, state.durable()) else { return };
-        let Files { files, synced_at, .. } = &mut state.files;
+        let Files { files, awaits_first_sync, .. } = &mut state.files;
         for file in files.iter_mut().take_while(|file| file.written_at <= began) {
             file.root.get_or_insert(disks.root);
         }
         files.retain(|file| file.root.is_none_or(|it| it > saved.root));
-        *synced_at = Some(began).max(*synced_at);
+        *awaits_first_sync = false;
     }
 
     pub(super) fn files_were_shown(&mut self, guest: GuestId, epoch: Epoch) {
         let (now, name) = (self.now(), self.name_of(guest).clone());
         let Some(state) = self.epoch_state_of(guest) else { return };
-        state.files.answered_at = now;
+        (state.files.answered_at, state.files.awaits_first_sync) = (now, false);
         let saved = state.durable();
         self.demand_old_files_in(saved, &name, epoch);
     }
@@ -108,17 +110,9 @@ impl Oracle {
         );
     }
 
-    /// Whether the saved memory of `machine` may have old files, which a flush of its disk would not save.
-    pub(super) fn may_have_files_only_in_memory(
-        &self,
-        machine: &Machine,
-        name: &Name,
-        epoch: Epoch,
-    ) -> bool {
-        let files = &self.epoch_states[&(name.clone(), epoch)].files;
-        self.flushes_memory
-            && !files.has_volume
-            && machine.saved.resume.as_ref().is_some_and(|it| it.is_unsynced)
-            && files.synced_at.is_none_or(|at| self.now() - at >= EXPIRES_AFTER)
+    /// Whether the epoch's guest was resumed with files in its cache, and has neither synced nor answered
+    /// since. It has then yet to start.
+    pub(super) fn awaits_first_sync(&self, name: &Name, epoch: Epoch) -> bool {
+        self.epoch_states[&(name.clone(), epoch)].files.awaits_first_sync
     }
 }

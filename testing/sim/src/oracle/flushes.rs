@@ -28,8 +28,7 @@ impl Oracle {
             _ => trouble.hinders(host),
         };
         let epoch = self.owned_epoch(name).expect("it has an owner");
-        let is_excused = record
-            .is_some_and(|it| self.may_have_files_only_in_memory(it, name, epoch))
+        let is_excused = self.awaits_first_sync(name, epoch)
             && self.troubles.any_since(written.saturating_sub(AFTERMATH), |it| {
                 matches!(it, Trouble::Guest | Trouble::OneGuest(_))
             })

@@ -70,13 +70,13 @@ fn a_guest_with_a_small_cache_goes_on_answering_though_it_writes_faster_than_the
 }
 
 #[test]
-fn a_guest_that_never_syncs_goes_on_answering_while_it_can_be_captured() {
+fn a_guest_with_a_mount_that_hangs_its_syncs_goes_on_answering() {
     scenario_times(1, one_host(), async |world| {
         let (name, guest) = running_machine(world).await;
         let _hung = world.trouble(Trouble::Guest);
         let _narrow =
             world.narrow_link(&world.hosts()[0], NarrowLink::new(4 << 10, Queue::InTurns));
-        guest.cache(Work::Disk, 1, FOR_EVER);
+        guest.hang_a_mount();
         guest.write_files(FileWriter { count: 50, ..FLOOD });
         assert!(!ask_for(world, &name, &guest, seconds(120)).await.contains(&false));
     });
@@ -129,10 +129,13 @@ fn no_file_gets_a_minute_old_in_the_longest_outage_that_is_ridden_out() {
 
 /// L1062.
 #[test]
-fn a_guest_that_is_slow_to_write_its_cache_back_answers_on_if_it_syncs_or_can_be_captured() {
-    for (is_sync_hung, parks) in [(false, true), (false, false), (true, true)] {
+fn a_guest_that_is_slow_to_write_its_cache_back_answers_on_if_it_syncs_its_root_disk() {
+    for (is_mount_hung, parks) in [(false, true), (false, false), (true, true), (true, false)] {
         scenario_times(2, one_host(), async |world| {
-            let (name, guest) = write_back_slowly(world, is_sync_hung, parks).await;
+            let (name, guest) = write_back_slowly(world, false, parks).await;
+            if is_mount_hung {
+                guest.hang_a_mount();
+            }
             assert!(!ask_for(world, &name, &guest, seconds(130)).await.contains(&false));
         });
     }
@@ -177,22 +180,26 @@ async fn try_for(world: &World, name: &Name, work: Work, length: Duration) -> Ve
     answered
 }
 
+/// The oracle judges the files, and that the disk keeps every write and is flushed in time.
 #[test]
-fn memory_that_has_the_only_copy_of_old_files_outlasts_a_late_disk_its_own_age_and_its_guest() {
-    for is_host_killed in [true, false] {
+fn a_guest_that_cannot_sync_its_root_disk_stops_answering_and_loses_neither_files_nor_writes() {
+    for (is_host_killed, parks) in [(true, true), (true, false), (false, true), (false, false)] {
         scenario_times(2, Setup { hosts: 3, ..one_host() }, async |world| {
             let ((name, guest), _hung) =
                 (running_machine(world).await, world.trouble(Trouble::Guest));
             guest.cache(Work::Disk, 1, FOR_EVER);
-            assert!(!try_for(world, &name, Work::Disk, seconds(100)).await.contains(&false));
-            guest.never_park();
-            assert!(try_for(world, &name, Work::Disk, seconds(90)).await.ends_with(&[false; 2]));
+            assert!(!try_for(world, &name, Work::Disk, seconds(50)).await.contains(&false));
+            if !parks {
+                guest.never_park();
+            }
+            assert!(try_for(world, &name, Work::Disk, seconds(140)).await.ends_with(&[false; 9]));
+            let unflushed_since = world.oracle().unflushed_since(&name);
+            assert!(unflushed_since.is_none_or(|at| world.now() - at < seconds(60)));
             match is_host_killed {
                 true => assert!(world.kill(&owner_and_others(world, &name).0)),
                 false => guest.crash(),
             }
             assert!(try_for(world, &name, Work::ReadAll, seconds(15)).await.ends_with(&[true]));
-            assert_eq!(world.oracle().counted("boots"), 1);
         });
     }
 }
@@ -247,6 +254,24 @@ fn a_machine_that_has_slept_for_an_hour_answers_with_no_commit() {
                 let began = world.now();
                 count(world, name).await.expect("all is well");
                 assert!(world.now() - began < Duration::from_millis(100));
+            }
+        });
+    }
+}
+
+/// L1893. The oracle judges the file.
+#[test]
+fn a_file_from_the_last_instant_before_a_sleep_is_saved_before_an_answer_of_an_hour_later() {
+    for (has_volume, work) in [(true, Work::Volume), (false, Work::Disk)] {
+        scenario_times(1, one_host(), async |world| {
+            let name = &machine_with_files(world, has_volume, 1000).await;
+            // It wakes both before and after it has come to lie dormant.
+            for asleep_s in [61, 3600] {
+                world.guests().last().expect("it runs").work_after_sync(Work::Count);
+                world.executor.sleep(seconds(asleep_s)).await;
+                let syncs = world.oracle().counted("syncs");
+                world.call(Ask::Request(work).of(name)).await.expect("all is well");
+                assert!(world.oracle().counted("syncs") > syncs);
             }
         });
     }

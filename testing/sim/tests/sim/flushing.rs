@@ -272,8 +272,9 @@ fn a_checkpoint_whose_key_is_reused_while_its_delete_is_queued_saves_the_present
     });
 }
 
-/// Kills the host of a machine that has been flushed unasked, and lets another take it.
+/// Kills the host of a machine that has been flushed unasked with files in its cache, and lets another take it.
 async fn crash_after_a_periodic_flush(world: &World, name: &Name) {
+    world.guests()[0].keep_caching(Work::Count, 1, Duration::from_millis(100));
     let captures = world.oracle().counted("captures");
     while world.oracle().counted("captures") == captures {
         keep_at(world, name, Work::Count, 1).await;
@@ -322,6 +323,19 @@ fn memory_that_a_crash_has_left_is_resumed_to_sync_before_any_save_or_its_end() 
 }
 
 #[test]
+fn a_periodic_flush_of_a_guest_that_only_serves_requests_leaves_no_sync_owing() {
+    scenario_times(2, fleet(), async |world| {
+        let name = &create_idle(world, true).await;
+        while world.oracle().counted("captures") == 0 {
+            keep_at(world, name, Work::Count, 1).await;
+        }
+        world.pass_ms(1000).await;
+        crash(world, name).await;
+        assert_eq!(resumes_and_syncs(world, name, &Ask::Request(Work::Read)).await, (1, false));
+    });
+}
+
+#[test]
 fn a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own() {
     for (save, is_used) in
         [Ask::Checkpoint, Ask::Flush].iter().flat_map(|it| [(it, true), (it, false)])
@@ -329,7 +343,7 @@ fn a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own() {
         scenario_times(2, fleet(), async |world| {
             let name = &create_idle(world, false).await;
             world.pass_ms(100).await;
-            world.guests()[0].cache(Work::Disk, 1, seconds(1));
+            world.guests()[0].keep_caching(Work::Disk, 1, seconds(1));
             // The flush must not have to stage the memory.
             world.guests()[0].churn(1);
             let (saved, ()) = futures::join!(world.call(save.clone().of(name)), async {

@@ -91,7 +91,7 @@ impl Ownership {
                 return false;
             }
             if !self.is_clear(claim, disk) {
-                self.env.sleep(SHORT_PAUSE).await;
+                let _ = self.env.timeout(SHORT_PAUSE, disk.recovery.synced()).await;
             }
         }
         self.exposure.show()

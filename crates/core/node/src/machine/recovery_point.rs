@@ -8,15 +8,15 @@
 //! - A capture has all that the guest had done, cached files included.
 //!
 //! A crash resumes saved memory if there is any, so the point is never later than that. And it must never
-//! go back, since answers have left by it. So a capture stands in for a sync only while the host alone can
-//! drop that memory. The host then does so only for a disk that is recent enough itself. A write to a
-//! volume drops memory unasked, so a machine that has one needs the sync too.
+//! go back, since answers have left by it. So a capture stands in for the flush of a synced disk only while
+//! the host alone can drop that memory. The host then does so only for a disk that is recent enough itself.
+//! A write to a volume drops memory unasked, so a machine that has one needs that flush too.
 //!
-//! A guest that is resumed unsynced has old files in its saved memory alone, so its own crash would take it
-//! back to that. Its first write to the root disk therefore begins a sync, for which answers wait briefly.
+//! Nothing stands in for the sync itself. The root disk keeps every write when only the guest dies, and goes
+//! alone when it is late. Both drop the memory, so the disk that the host holds must be recent at all times.
 //!
-//! A guest that is stopped does nothing that could be lost. So what a sleep has saved is dated by the
-//! next wake, however much later that is.
+//! A guest that is stopped does nothing that could be lost. So a capture is dated by the next wake, however
+//! much later that is, and so is its disk if the guest has said that its cache was empty.
 
 use std::future::pending;
 use std::sync::{Arc, OnceLock};
@@ -29,8 +29,8 @@ use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
 use crate::tuning::machine::{
-    EXPIRE_MEMORY_AFTER, FLUSH_AFTER, FLUSH_LATE_AFTER, FLUSH_PAUSE_TIMEOUT, FLUSH_URGENT_AFTER,
-    MAX_RECOVERY_AGE, MAX_TICK_INTERVAL, flush_before_outage,
+    EXPIRE_MEMORY_AFTER, FLUSH_AFTER, FLUSH_LATE_AFTER, FLUSH_URGENT_AFTER, MAX_RECOVERY_AGE,
+    flush_before_outage,
 };
 
 pub struct RecoveryPoint {
@@ -40,8 +40,8 @@ pub struct RecoveryPoint {
     state: Mutex<State>,
     /// Notified when saved memory may have got a time to expire. Only the log writer waits for this.
     has_changed: Notify,
-    /// Notified when a write has brought the first sync forward.
-    must_sync: Notify,
+    /// Notified when a sync has ended.
+    has_synced: Notify,
 }
 
 /// The time before which some state of a machine lacks nothing. An older one is less.
@@ -84,8 +84,6 @@ struct State {
     stopped_at: Instant,
     /// The files of the root disk as the host has it.
     synced: Date,
-    /// When the first sync is due, if those files are unknown.
-    first_sync_at: Option<Instant>,
     /// The oldest write that the saved disk lacks, if it lacks any, and that disk's files.
     unflushed: Option<DiskDate>,
     /// The last capture that was committed, whether or not a crash would resume it.
@@ -149,7 +147,7 @@ impl State {
         memory.map(Date::point).fold(files.min(self.saved_writes()), Point::min)
     }
 
-    /// Whether the saved memory stands in for a sync.
+    /// Whether the saved memory stands in for the files of the saved disk.
     fn relies_on_memory(&self) -> bool {
         self.has_cache && self.flushes_memory && self.memory == Memory::Saved && !self.has_volume
     }
@@ -166,17 +164,13 @@ impl State {
         }
     }
 
-    /// Whether the saved memory may give way to a disk with these `files`.
+    /// Whether the saved memory may give way to a disk with these `files`. No answer has left that is
+    /// too late for the last sync.
     fn may_drop_memory_for(&self, files: Point, now: Instant) -> bool {
-        !self.relies_on_memory() || files.is_recent(now) || files >= self.captured.point()
-    }
-
-    /// Whether the guest's crash would lose its writes, and the sync that ends this is not yet late.
-    fn awaits_sync(&self, now: Instant) -> bool {
-        self.has_cache
-            && self.unflushed.is_some()
-            && self.synced.point() == Point::Unknown
-            && self.first_sync_at.is_some_and(|at| now < at + FLUSH_PAUSE_TIMEOUT)
+        let needed = self.synced.point().min(self.captured.point());
+        !self.relies_on_memory()
+            || files.is_recent(now)
+            || files >= needed && files != Point::Unknown
     }
 
     /// Whether the saved disk's files are so old, and a flush would save later ones.
@@ -215,7 +209,6 @@ impl RecoveryPoint {
             run,
             stopped_at: Instant::default(),
             synced: if is_unsynced { Date::Fixed(Point::Unknown) } else { first_run.clone() },
-            first_sync_at: None,
             unflushed: None,
             captured: first_run,
             memory: if resume.is_some() { Memory::Saved } else { Memory::None },
@@ -225,14 +218,20 @@ impl RecoveryPoint {
             unparked_after: None,
         };
         let flush_within = flush_before_outage(ride_out);
-        let (has_changed, must_sync) = Default::default();
-        Arc::new(Self { env, flush_within, state: state.into(), has_changed, must_sync })
+        let (has_changed, has_synced) = Default::default();
+        Arc::new(Self { env, flush_within, state: state.into(), has_changed, has_synced })
     }
 
     /// Whether what the guest has produced may leave its host.
     pub fn is_recent(&self) -> bool {
         let (state, now) = (self.state.lock(), self.env.now());
-        state.unparked_after.is_none() && state.point().is_recent(now) && !state.awaits_sync(now)
+        let has_synced = !state.has_cache || state.synced.point().is_recent(now);
+        state.unparked_after.is_none() && state.point().is_recent(now) && has_synced
+    }
+
+    /// Completes when the next sync has ended.
+    pub async fn synced(&self) {
+        self.has_synced.notified().await;
     }
 
     /// Whether a crash could have the guest draw again the random numbers that it has drawn.
@@ -264,12 +263,19 @@ impl RecoveryPoint {
         }
     }
 
+    /// Notes that `guest` has been woken. Files that were saved in its cache have aged in its sleep.
+    pub fn note_woken(&self, guest: &dyn Guest) {
+        let mut state = self.state.lock();
+        let is_fresh = state.synced.point().after(self.disk_interval()) > Some(self.env.now());
+        if guest.was_saved_with_cached_files() && !is_fresh {
+            state.synced = Date::Fixed(Point::Unknown);
+        }
+    }
+
     /// Notes that `guest` has run `since` then, if it did not already.
     pub fn begin_run(&self, guest: &dyn Guest, since: Instant) {
         let mut state = self.state.lock();
         (state.has_cache, state.flushes_memory) = (guest.has_caches(), guest.flushes_memory());
-        // It first serves the requests that it was woken for.
-        state.first_sync_at.get_or_insert(since + MAX_TICK_INTERVAL);
         if state.run.set(since).is_ok() && state.flushes_memory {
             self.has_changed.notify_one();
         }
@@ -279,6 +285,7 @@ impl RecoveryPoint {
     pub fn note_synced(&self, began: Instant) {
         let mut state = self.state.lock();
         state.synced.advance_to(&Date::Fixed(Point::At(began)));
+        self.has_synced.notify_waiters();
         if state.captured.point().is_as_old_as(FLUSH_URGENT_AFTER, self.env.now()) {
             self.has_changed.notify_one();
         }
@@ -289,11 +296,6 @@ impl RecoveryPoint {
         let state = &mut *self.state.lock();
         let first = || DiskDate { frozen_at: self.env.now(), files: state.synced.clone() };
         state.unflushed.get_or_insert_with(first);
-        if state.synced.point() == Point::Unknown {
-            let now = self.env.now();
-            state.first_sync_at = Some(state.first_sync_at.map_or(now, |at| at.min(now)));
-            self.must_sync.notify_one();
-        }
     }
 
     /// Dates the root disk as it is now.
@@ -301,7 +303,7 @@ impl RecoveryPoint {
         DiskDate { frozen_at: self.env.now(), files: self.state.lock().synced.clone() }
     }
 
-    /// Ends the guest's run with a capture. If it `is_synced`, it has synced in order to sleep.
+    /// Ends the guest's run with a capture. If it `is_synced`, its disks have all its files.
     pub fn capture(self: &Arc<Self>, is_synced: bool) -> CaptureDate {
         let mut state = self.state.lock();
         (state.run, state.stopped_at) = (Arc::default(), self.env.now());
@@ -329,17 +331,15 @@ impl RecoveryPoint {
     pub async fn sync_due(&self) {
         loop {
             let (now, interval) = (self.env.now(), self.disk_interval());
-            let at = match &*self.state.lock() {
-                state if state.synced.point() == Point::Unknown => {
-                    state.first_sync_at.unwrap_or(now)
-                }
-                state => state.synced.point().after(interval).unwrap_or(now + interval),
+            let at = match self.state.lock().synced.point() {
+                Point::Unknown => now,
+                point => point.after(interval).unwrap_or(now + interval),
             };
             if at <= now {
                 return;
             }
             // A save's own sync may put it off meanwhile.
-            let _ = self.env.timeout_at(at, self.must_sync.notified()).await;
+            self.env.sleep_until(at).await;
         }
     }
 

@@ -79,12 +79,13 @@ impl Mapping {
         Ok(String::from_utf8_lossy(&text[..length]).lines().filter_map(kib).sum::<u64>() << 10)
     }
 
-    /// Reads the first eight bytes of a page. This blocks.
-    pub fn first_word(&self, page: u64) -> io::Result<u64> {
-        Ok(apart::read_at(&self.contents, vec![self.address_of(page)?])?[0])
+    /// Reads the eight bytes at each of these `offsets` in a page. This blocks.
+    pub fn words(&self, page: u64, offsets: &[usize]) -> io::Result<Vec<u64>> {
+        let start = self.address_of(page)?;
+        apart::read_at(&self.contents, offsets.iter().map(|at| start + *at as u64).collect())
     }
 
-    /// The same, but quicker, for a page that has been written and so is QEMU's own copy.
+    /// The first word, but quicker, of a page that has been written and so is QEMU's own copy.
     pub fn first_word_of_copy(&self, page: u64) -> io::Result<u64> {
         let mut word = [0; 8];
         self.contents.read_exact_at(&mut word, self.address_of(page)?)?;

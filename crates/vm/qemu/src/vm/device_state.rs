@@ -1,5 +1,7 @@
 //! What is saved of a guest besides its memory and disks.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use bytes::Bytes;
 use roost_chunks::prefetch::{History, Surprises};
 use roost_driver::GuestError;
@@ -61,6 +63,9 @@ roost_types::tagged! {
         ignorable addresses: Vec<SavedAddress>,
         /// What its host supplied at its boot.
         ignorable software: Option<roost_types::Software>,
+        /// If its cache held no file, a checksum of the devices that it was then saved with. A host of
+        /// format 6 keeps this through captures of its own, of which it says nothing.
+        ignorable empty_cache_at: Option<u64>,
     }
 }
 
@@ -135,8 +140,20 @@ impl DeviceState {
         }
     }
 
-    pub fn set_devices(&mut self, devices: &[u8]) {
+    pub fn set_devices(&mut self, devices: &[u8], is_cache_empty: bool) {
         self.devices = lz4_flex::compress_prepend_size(devices).into();
+        self.hardware.empty_cache_at = is_cache_empty.then(|| self.checksum());
+    }
+
+    /// Whether its memory may hold files of its machine's that the disks lack.
+    pub fn may_have_cached_files(&self) -> bool {
+        let is_new = self.image.is_some() || self.devices.is_empty();
+        !is_new && self.hardware.empty_cache_at != Some(self.checksum())
+    }
+
+    /// Another build may compute another, which only costs a sync.
+    fn checksum(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.devices)
     }
 }
 
@@ -151,7 +168,7 @@ mod tests {
         fn damaged_state_is_refused_or_bounded(devices: Vec<u8>, at: prop::sample::Index, flip: u8) {
             let platform = Platform { qemu: (10, 0), kvm_processor: None, counter_mhz: 1 };
             let mut saved = DeviceState::for_boot(platform, Hardware::default());
-            saved.set_devices(&devices);
+            saved.set_devices(&devices, false);
             let mut bytes = saved.encode();
             prop_assert_eq!(DeviceState::read(&bytes).unwrap().devices().unwrap(), devices);
             *at.get_mut(&mut bytes) ^= flip;
@@ -172,6 +189,16 @@ mod tests {
                 assert_eq!(DeviceState::decode(&bytes).is_ok(), !is_confined);
             }
         }
+    }
+
+    #[test]
+    fn an_empty_cache_is_not_believed_of_a_later_capture_by_an_older_host() {
+        let platform = Platform { qemu: (10, 0), kvm_processor: None, counter_mhz: 1 };
+        let mut saved = DeviceState::for_boot(platform, Hardware::default());
+        saved.set_devices(b"first", true);
+        assert!(!DeviceState::read(&saved.write()).unwrap().may_have_cached_files());
+        saved.devices = lz4_flex::compress_prepend_size(b"second").into();
+        assert!(DeviceState::read(&saved.write()).unwrap().may_have_cached_files());
     }
 
     #[test]

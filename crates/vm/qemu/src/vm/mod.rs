@@ -25,12 +25,12 @@ use roost_driver::{Guest, GuestError, Launch, Stream, Variables};
 use roost_init::protocol::{Call, FREEZES, Role};
 use roost_types::{Platform, ServiceCounts, Software};
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 pub use self::device_state::{DeviceState, Hardware, ImageId, as_image};
 use self::halting::Halter;
 pub use self::halting::haltable_guests;
-use self::parking::Mailbox;
+use self::parking::{Cache, Mailbox};
 pub use self::passing_on::{
     Inheritance, Inherited, end_kept_guests, keep_captured_guests, pass_on_kept_guests,
 };
@@ -60,6 +60,7 @@ pub struct Vm {
     working_set: WorkingSet,
     /// Where the guest waits, while it is paused after a capture.
     mailbox: Mutex<Option<Mailbox>>,
+    cache: Mutex<Cache>,
     /// Locked while pages are being saved or given back, which goes on even if the call is dropped.
     ledger: Arc<tokio::sync::Mutex<Ledger>>,
     frozen: Mutex<Option<Frozen>>,
@@ -84,6 +85,11 @@ impl Vm {
             default_port: 0,
             memory,
             service: Declaration::new(saved.service.clone(), saved.hardware.service_counts),
+            cache: Mutex::new(if saved.may_have_cached_files() {
+                Cache::Untold
+            } else {
+                Cache::Empty
+            }),
             saved,
             working_set: WorkingSet::default(),
             mailbox: Mutex::default(),
@@ -199,8 +205,8 @@ impl Vm {
         self.catching_up.end();
         let mapping = self.qemu.mapping.clone();
         let find = move || parked.and_then(|(page, nonce)| Mailbox::find(&mapping, page, nonce));
-        let mailbox = tokio::task::spawn_blocking(find).await?;
-        *self.mailbox.lock() = mailbox;
+        let (mailbox, cache) = tokio::task::spawn_blocking(find).await?.unzip();
+        (*self.mailbox.lock(), *self.cache.lock()) = (mailbox, cache.unwrap_or(Cache::Untold));
         Ok(mailbox)
     }
 
@@ -230,7 +236,7 @@ impl Vm {
         saved.hardware.authority = self.trust.installed();
         saved.hardware.addresses =
             self.qemu.network.outlet().map(|it| it.addresses.save()).unwrap_or_default();
-        saved.set_devices(&devices);
+        saved.set_devices(&devices, !self.was_saved_with_cached_files());
         saved.network = self.qemu.network.state();
         let (mut set, runs);
         (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);
@@ -274,6 +280,17 @@ impl Vm {
         }
         self.qemu.network.set_clock_running(!self.is_halted());
         self.qemu.qmp.lock().await.run().await.map(|()| began)
+    }
+
+    /// Lets a guest that has been stopped run on.
+    async fn unpark(&self) -> Result<(), GuestError> {
+        let mailbox = self.mailbox.lock().take();
+        let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
+        // The guest's clock stood still while it was paused.
+        if timeout(INIT_CALL_TIMEOUT, self.refreshed(mailbox, began)).await.is_err() {
+            self.refresh_later();
+        }
+        Ok(())
     }
 
     /// Completes once the running guest has the time, fresh randomness and its name.
@@ -381,6 +398,22 @@ impl Guest for Vm {
         self.call_init(|| Call::Sync).await.map(drop)
     }
 
+    async fn flush_root_cache(&self) -> Result<(), GuestError> {
+        // The root disk may hold other filesystems, in files, so a sync of them all is tried first.
+        let root_alone = async {
+            sleep(INIT_CALL_TIMEOUT).await;
+            self.call_init(|| Call::SyncRoot).await.map(drop)
+        };
+        tokio::select! {
+            synced = self.flush_caches() => synced,
+            synced = root_alone => synced,
+        }
+    }
+
+    fn was_saved_with_cached_files(&self) -> bool {
+        *self.cache.lock() != Cache::Empty
+    }
+
     async fn flush_caches_to_end(&self) -> Result<(), GuestError> {
         // The plain sync comes first, since it covers every filesystem, and older inits have no other.
         if self.call_init(|| Call::Sync).await? >= FREEZES {
@@ -400,14 +433,16 @@ impl Guest for Vm {
 
     async fn capture(&self) -> Result<Bytes, GuestError> {
         let ledger = self.ledger.clone().lock_owned().await;
-        let parking = timeout(PARK_FOR_CAPTURE_TIMEOUT, self.pause_once_parked());
+        let parking = self.pause_with_empty_cache(|| self.pause_once_parked());
+        let parking = timeout(PARK_FOR_CAPTURE_TIMEOUT, parking);
         let mailbox = parking.await.map_err(GuestError::unavailable)??;
         self.save(ledger, mailbox).await
     }
 
     async fn capture_anyway(&self) -> Result<(Bytes, bool), GuestError> {
         let ledger = self.ledger.clone().lock_owned().await;
-        let mailbox = self.pause().await.map_err(|error| self.lost(error))?;
+        let pause = || async { self.pause().await.map_err(|error| self.lost(error)) };
+        let mailbox = self.pause_with_empty_cache(pause).await?;
         Ok((self.save(ledger, mailbox).await?, mailbox.is_some() || !self.saved.parks))
     }
 
@@ -436,13 +471,7 @@ impl Guest for Vm {
             return Err(GuestError::Gone);
         }
         self.qemu.network.reopen();
-        let mailbox = self.mailbox.lock().take();
-        let began = self.run(mailbox).await.map_err(|error| self.lost(error))?;
-        // The guest's clock stood still while it was paused.
-        if timeout(INIT_CALL_TIMEOUT, self.refreshed(mailbox, began)).await.is_err() {
-            self.refresh_later();
-        }
-        Ok(())
+        self.unpark().await
     }
 
     async fn freeze(&self) -> Result<(), GuestError> {

@@ -11,7 +11,7 @@ use roost_types::PAGES_PER_MIB;
 use roost_types::tuning::SHORT_PAUSE;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Vm;
 use crate::memory::Mapping;
@@ -24,13 +24,29 @@ const HOLE: std::ops::Range<u64> = 3072 * PAGES_PER_MIB..4096 * PAGES_PER_MIB;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Mailbox(u64);
 
+/// What a guest said of its cache of files when it was last stopped.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cache {
+    Empty,
+    /// A program has run since its last sync began.
+    MayHaveFiles,
+    /// It had not parked, or its init is too old to tell.
+    Untold,
+}
+
 impl Mailbox {
     /// Checks that a guest, now paused, is still parked at the page that it named, since it may
     /// have timed out. This blocks.
-    pub fn find(mapping: &Mapping, physical_page: u64, nonce: u64) -> Option<Self> {
+    pub fn find(mapping: &Mapping, physical_page: u64, nonce: u64) -> Option<(Self, Cache)> {
         let skipped = if physical_page < HOLE.end { 0 } else { HOLE.end - HOLE.start };
         let page = physical_page - skipped;
-        (mapping.first_word(page).ok()? == nonce).then_some(Self(page))
+        let words = mapping.words(page, &[0, mailbox::CACHE_AT]).ok()?;
+        let cache = match words[1] {
+            mailbox::CACHE_IS_EMPTY => Cache::Empty,
+            mailbox::CACHE_MAY_HAVE_FILES => Cache::MayHaveFiles,
+            _ => Cache::Untold,
+        };
+        (words[0] == nonce).then_some((Self(page), cache))
     }
 
     /// Writes a refresh into the mailbox. The guest must be paused.
@@ -67,6 +83,38 @@ impl Vm {
         let page =
             self.qemu.lifecycle.stop.run_until_cancelled(timeout(INIT_CALL_TIMEOUT, call)).await;
         Some((page?.ok()?, nonce))
+    }
+
+    /// Has `pause` stop the guest, and again after another sync while that leaves files in its cache.
+    /// Commands that keep running are frozen for this. That is left for last, since it wakes all their
+    /// threads, and interrupts some system calls. A sync that is slow is not waited for.
+    pub(super) async fn pause_with_empty_cache<Pausing>(
+        &self,
+        pause: impl Fn() -> Pausing,
+    ) -> Result<Option<Mailbox>, GuestError>
+    where
+        Pausing: Future<Output = Result<Option<Mailbox>, GuestError>>,
+    {
+        let mut mailbox = pause().await?;
+        let deadline = Instant::now() + INIT_CALL_TIMEOUT / 2;
+        for freezes in [false, true, true] {
+            if *self.cache.lock() != Cache::MayHaveFiles || Instant::now() >= deadline {
+                break;
+            }
+            self.unpark().await?;
+            let syncing = async {
+                if freezes {
+                    metrics::counter!("roost_linux_frozen_for_saves_total").increment(1);
+                    self.call_init(|| Call::Freeze).await?;
+                }
+                self.call_init(|| Call::Sync).await
+            };
+            timeout_at(deadline, syncing).await.ok().transpose()?;
+            mailbox = pause().await?;
+        }
+        let has_files = self.was_saved_with_cached_files();
+        metrics::counter!("roost_linux_saves_with_cached_files_total").increment(has_files.into());
+        Ok(mailbox)
     }
 
     /// Stops the guest once it is parked, or at once if its init is too old to park.

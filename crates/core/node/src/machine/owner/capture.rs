@@ -228,11 +228,12 @@ impl Owner<'_> {
         }
     }
 
-    /// Resumes a guest that has been captured. That capture owes a sync, unless the guest has had no
-    /// request since one began.
+    /// Resumes a guest that has been captured. That capture owes a sync, unless the guest's cache was empty,
+    /// or it has had no request since one began.
     pub(super) fn run_on(&self, save: &Save, (mut capture, pause): Captured) -> Contents {
         let Save { gate, sync_began, .. } = save;
-        capture.resume.is_unsynced = gate.guest.has_caches() && gate.was_used_since(*sync_began);
+        capture.resume.is_unsynced =
+            gate.guest.was_saved_with_cached_files() && gate.was_used_since(*sync_began);
         self.resume(gate, pause);
         Contents::All(capture)
     }
@@ -287,8 +288,8 @@ impl Owner<'_> {
         let mut resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
         resume.is_unparked = !is_parked;
         let is_first = std::mem::take(&mut self.run().has_new_memory);
-        let runs_on = matches!(save.purpose, SaveFor::Flush | SaveFor::Snapshot);
-        let date = self.recovery().capture(!runs_on && !save.is_hung);
+        let has_cached_files = save.is_hung || save.gate.guest.was_saved_with_cached_files();
+        let date = self.recovery().capture(!has_cached_files);
         self.captured_on = save.gate.guest.platform();
         // A host of format 6 would keep this through a boot of its own.
         let software = save.gate.guest.software().filter(|_| self.env.formats().has_v7());

@@ -23,7 +23,7 @@ use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{
     FLUSH_GRACE, FLUSH_PAUSE_TIMEOUT, FLUSH_URGENT_AFTER, MAX_URGENT_FLUSH_PAGES,
-    MEMORY_STEP_PAGES, VOLUME_STALLED_AFTER,
+    MEMORY_STEP_PAGES, SYNC_CHECK_INTERVAL, VOLUME_STALLED_AFTER,
 };
 
 impl Owner<'_> {
@@ -252,6 +252,11 @@ impl Owner<'_> {
     async fn capture_between_requests(&mut self, mut save: Save) -> Result<Contents, Uncaptured> {
         let closed = self.env.now();
         save.gate.close_until_all_are(FLUSH_GRACE).await;
+        // If its cache is then empty, the first answer after a crash waits for no sync.
+        let was_used = self.recovery().synced_at().is_some_and(|at| save.gate.was_used_since(at));
+        if was_used && save.gate.guest.has_caches() && !save.gate.is_in_use() {
+            let _ = self.env.timeout(SYNC_CHECK_INTERVAL / 4, save.gate.guest.flush_caches()).await;
+        }
         save.by = save.by.min(self.env.now() + FLUSH_PAUSE_TIMEOUT);
         let captured = self.capture_and_reopen(&mut save).await;
         metrics::histogram!("roost_flush_pause_seconds").record(self.env.now() - closed);

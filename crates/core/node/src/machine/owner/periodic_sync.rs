@@ -71,7 +71,7 @@ impl Shared {
             }
             let began = env.now();
             *self.under_way.lock() = Some(began);
-            let Ok(()) = guest.flush_caches().await else { return };
+            let Ok(()) = guest.flush_root_cache().await else { return };
             recovery.note_synced(began);
             *self.under_way.lock() = None;
             self.has_ended.notify_waiters();

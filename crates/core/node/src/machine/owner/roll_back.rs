@@ -68,7 +68,7 @@ impl Owner<'_> {
         let console = &self.context.status.console;
         console.note(format_args!("the guest was lost ({why}); going back to saved state"));
         let must_run = self.note_crash();
-        // Saved memory that has the only copy of old files is worth more than the latest writes.
+        // A guest that was resumed unsynced has not started until it has synced, and nobody has seen its writes.
         let disk = &self.spaces.disk;
         let keeps_disk = keeps_disk && (!disk.is_dirty() || disk.freeze().may_go_alone());
         let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()

@@ -233,6 +233,7 @@ impl Owner<'_> {
         let (tick_at, has_new_memory) =
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
         let recovery = self.recovery().clone();
+        recovery.note_woken(&*gate.guest);
         recovery.begin_run(&*gate.guest, gate.opened);
         self.guest = Guest::Running(Run {
             gate: gate.clone(),

@@ -80,6 +80,41 @@ async fn forks_have_their_own_names_in_a_hosts_file_that_an_editor_has_replaced(
     }
 }
 
+/// L1893. The program counts on its console only what it has written, and never syncs.
+#[tokio::test]
+async fn a_sleeping_disk_has_what_a_program_wrote_until_its_last_moment() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    let counter = "n=0; while :; do n=$((n+1)); echo $n >>count; echo wrote $n.; done";
+    succeeds(lab.cli("service set vole").arg(format!("[ -e count ] && exit; {counter}"))).await;
+    let (client, metric) = (lab.client(0), "roost_linux_saves_with_cached_files_total");
+    let unemptied = async || client.metrics().await.unwrap().sum(metric, "").unwrap_or(0.0);
+    // The second round shows that the program is thawed.
+    for _ in 0..2 {
+        let before = last_told(&lab).await;
+        retried(async || client.wake("vole").await).await;
+        until("it counts", async || last_told(&lab).await > before).await;
+        // On a busy computer a sync may be too slow to be waited for.
+        let is_saved_with_empty_cache = async || {
+            retried(async || client.wake("vole").await).await;
+            let before = unemptied().await;
+            retried(async || client.suspend("vole").await).await;
+            unemptied().await == before
+        };
+        until("it is saved with an empty cache", is_saved_with_empty_cache).await;
+    }
+    let told = last_told(&lab).await.unwrap();
+    succeeds(&mut lab.cli("reboot vole")).await;
+    retried(async || client.wake("vole").await).await;
+    let kept: usize = lab.sh("vole", "wc -l <count").await.parse().unwrap();
+    assert!(kept >= told, "it has {kept} of {told} lines");
+}
+
+async fn last_told(lab: &Lab) -> Option<usize> {
+    let console = succeeds(&mut lab.cli("logs vole")).await;
+    console.rsplit("wrote ").find_map(|it| it.split_once('.')?.0.parse().ok())
+}
+
 /// The program counts on its console only what it has written, and never syncs.
 #[tokio::test]
 async fn a_reboot_keeps_what_a_program_writes_until_its_last_moment() {
@@ -88,14 +123,9 @@ async fn a_reboot_keeps_what_a_program_writes_until_its_last_moment() {
     let counter = "n=0; while :; do n=$((n+1)); echo $n >>count; echo $n >>/volume/count
         echo wrote $n.; done";
     succeeds(lab.cli("service set vole").arg(format!("[ -e count ] && exit; {counter}"))).await;
-    let last_told = async || {
-        let console = succeeds(&mut lab.cli("logs vole")).await;
-        let number = |it: &str| it.split_once('.')?.0.parse::<usize>().ok();
-        console.rsplit("wrote ").find_map(number)
-    };
-    until("it counts", async || last_told().await.is_some()).await;
+    until("it counts", async || last_told(&lab).await.is_some()).await;
     succeeds(&mut lab.cli("reboot vole")).await;
-    let told = last_told().await.unwrap();
+    let told = last_told(&lab).await.unwrap();
     retried(async || lab.client(0).wake("vole").await).await;
     for file in ["count", "/volume/count"] {
         let kept: usize = lab.sh("vole", &format!("wc -l <{file}")).await.parse().unwrap();

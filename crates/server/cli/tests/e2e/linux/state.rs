@@ -95,6 +95,7 @@ async fn a_guest_whose_init_is_held_up_at_a_thaw_has_its_clock_set_afterwards() 
         "sudo python3 -c \"$0\" >/dev/null 2>&1 & until [ -e /tmp/held ]; do sleep 0.1; done";
     succeeds(lab.cli("exec vole -- sh -c").args([start, hold])).await;
     until("it pauses", async || is_paused(&lab, "vole").await).await;
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
 
     let time = lab.sh("vole", "sleep 8; sudo rm /tmp/held; sleep 3; date +%s.%N").await;
     let behind =
