@@ -869,4 +869,4 @@ The separate checker had two faults, and both were mended.
 - It allowed 12 s after a wipe. It now adds what `--ride-out-s` has above its default, only where every host died at once. That ends the 19 reports of `all-answer` that it gave on this run of `tight`.
 - It found the write before a new epoch by the time of its answer. It now takes the last of the earlier epoch. With one answer delayed in a record, it used to report `disk-flushed`, and no longer does. It still catches seven planted losses of seven.
 
-The report on `idle-sleep` in [the closing check](closing-check.md) did not recur in 229 checks, and **is still untraced.** A guess that moves or restores start the idle timeout again was tried, and is wrong: they leave the machine asleep.
+The report on `idle-sleep` in [the closing check](closing-check.md) did not recur in 229 checks. It came again in `small-crashes` with the seed 935602512, and was traced to [P2140](../bugs/P2140-status-of-a-moving-machine.md). A guess that moves or restores start the idle timeout again was tried, and is wrong: they leave the machine asleep.

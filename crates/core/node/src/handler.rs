@@ -107,7 +107,7 @@ pub(crate) async fn execute(
             let preconditions = Preconditions { only: if_epoch, last, life, project, call, force };
             local.machines.send_command(&name, command, preconditions, deadline).await
         }
-        Call::Status { name } => status(local, &name),
+        Call::Status { name } => status(local, &name, deadline).await,
         Call::Console { name, life } => console(name, life).map(|it| Answer::Console(it.read())),
         Call::ConsoleLines { name, life } => {
             console(name, life).map(|it| Answer::ConsoleLines(it.dated_lines()))
@@ -169,7 +169,12 @@ fn drain(local: &LocalIncarnation, draining: bool) -> Answer {
     Answer::Done
 }
 
-fn status(local: &LocalIncarnation, name: &Name) -> Result<Answer, RouteError> {
+async fn status(
+    local: &LocalIncarnation,
+    name: &Name,
+    deadline: Instant,
+) -> Result<Answer, RouteError> {
+    local.machines.await_arrival(name, deadline).await;
     // A machine that is yet to be claimed again is neither certainly here nor elsewhere.
     let report = local.machines.report(name);
     if report.is_none() && local.machines.is_unclaimed(name) {

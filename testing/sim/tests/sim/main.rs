@@ -52,6 +52,7 @@ mod slow_bucket;
 mod slower_bucket;
 mod stalled_saves;
 mod starting;
+mod statuses;
 mod stopped_hosts;
 mod superseded;
 mod syncing;

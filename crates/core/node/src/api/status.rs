@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use roost_fence::watch::Verdict;
 use roost_gossip::{Member, Status};
 use roost_types::{
@@ -11,11 +13,13 @@ use roost_types::{
 
 use super::{Node, Target};
 use crate::calls::{Answer, Call, Detail, Report, Transition};
+use crate::handler::call_on;
 use crate::local::LocalIncarnation;
 use crate::ranking::{Fit, has_room};
 use crate::replica::not_found;
 use crate::routing;
 use crate::tuning::api::STATUS_TIMEOUT;
+use crate::tuning::routing::FIRST_CHOICES;
 
 /// A machine, as the API shows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -178,11 +182,18 @@ impl Node {
             answer = ask_owner(local, Some(&row), deadline).await;
         }
         let has_owner = row.machine().is_some_and(|machine| machine.owner.is_some());
+        let is_between_owners = match answer {
+            Some(Answer::NotHere) => true,
+            _ => row.machine().is_some() && !has_owner,
+        };
+        if is_between_owners && let Some(report) = ask_takers(local, row.name(), deadline).await {
+            return Ok(self.info_in(*report));
+        }
         let has_answered = answer.is_some();
         let transition = matches!(answer, Some(Answer::Working)).then_some(Transition::Stopping);
         let is_orphaned = match answer {
             Some(Answer::Report(report)) => return Ok(self.info_in(*report)),
-            // The owner's lease is live, so the machine is just leaving it or just arriving.
+            // The owner's lease is live, so the machine is being deleted, or is slow to move.
             Some(_) => false,
             None => !has_owner || has_lost_its_owner(local, &row, deadline).await,
         };
@@ -348,6 +359,28 @@ async fn ask_owner(
         Err(_) => local.detector.suspect(owner.incarnation.id),
     }
     answer.ok()
+}
+
+/// Asks the hosts that a move would take the machine to. One that is claiming it answers once it has.
+#[roost_types::boxed]
+async fn ask_takers(
+    local: &Arc<LocalIncarnation>,
+    name: &Name,
+    deadline: Instant,
+) -> Option<Box<Report>> {
+    let deadline = deadline.min(local.env.now() + STATUS_TIMEOUT);
+    let ask = |taker: Member| async move {
+        call_on(local, &taker.incarnation, Call::Status { name: name.clone() }, deadline).await
+    };
+    let takers = local.ranking().eligible(name).take(FIRST_CHOICES);
+    let mut answers = FuturesUnordered::from_iter(takers.map(ask));
+    while let Some(answer) = answers.next().await {
+        if let Ok(Answer::Report(report)) = answer {
+            local.gossip().learn(report.row.clone());
+            return Some(report);
+        }
+    }
+    None
 }
 
 /// Whether the owner in `row`, which has not answered, has stopped renewing its lease too.

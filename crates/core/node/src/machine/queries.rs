@@ -156,6 +156,19 @@ impl Machines {
         Some(status.report(name, record, detail))
     }
 
+    /// Waits while the machine is being created or taken over here, but not past `deadline`.
+    pub async fn await_arrival(&self, name: &Name, deadline: Instant) {
+        let is_arriving = || match self.entry(name) {
+            Some(Entry::Active(status)) => {
+                status.phase == Phase::Unowned && status.record.is_none()
+            }
+            _ => false,
+        };
+        while is_arriving() && self.env.now() + SHORT_PAUSE < deadline {
+            self.env.sleep(SHORT_PAUSE).await;
+        }
+    }
+
     /// Whether a delete of the machine, or a client's suspend, is being carried out here.
     pub fn is_stopping(&self, name: &Name) -> bool {
         self.status(name).is_some_and(|status| status.phase.is_stopping())

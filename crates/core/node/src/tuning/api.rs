@@ -91,8 +91,8 @@ pub const FORKS_READ_AT_ONCE: usize = 250;
 pub const SET_MADE_WITHIN: Duration = Duration::from_secs(4);
 
 const _: () = assert!(is_shorter(MOST_TIME_TO_REFUSE, REQUEST_DEADLINE));
-// Describing a machine may ask two owners, and must leave time to read the bucket between them.
-const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(2), REQUEST_DEADLINE));
+// Describing a machine may ask two owners and its takers, and must leave time to read the bucket.
+const _: () = assert!(is_shorter(STATUS_TIMEOUT.saturating_mul(3), REQUEST_DEADLINE));
 const _: () = assert!(is_shorter(PLACE_WITHIN, REQUEST_DEADLINE));
 // A repeat may have to look up every fork of its call.
 const _: () = assert!(MAX_FORKS <= HOST_LOOKUPS.burst);
