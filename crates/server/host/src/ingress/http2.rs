@@ -5,7 +5,8 @@
 //! no call waits for another's window, and to drop it is to cancel its call.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::io;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
@@ -15,7 +16,7 @@ use h2::{FlowControl, RecvStream, SendStream};
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Request, Response, StatusCode, Uri};
 use roost_peer::{Broken, ContentStream, Piece};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::yield_now;
 use tokio_util::io::{ReaderStream, StreamReader};
 use tokio_util::task::AbortOnDropHandle;
@@ -43,8 +44,8 @@ impl Http2 {
         settings.initial_window_size(UPSTREAM_BYTES as u32);
         // h2 ends a connection whose small unread frames count for half of this window.
         settings.initial_connection_window_size(32 * UPSTREAM_BYTES as u32);
-        let (requests, frames) =
-            settings.handshake(tokio::io::join(in_turns(socket.clone()), socket)).await.ok()?;
+        let socket = tokio::io::join(in_turns(socket.clone()), Unfailing(socket));
+        let (requests, frames) = settings.handshake(socket).await.ok()?;
         let _frames = AbortOnDropHandle::new(tokio::spawn(frames));
         Some(Box::new(Self { requests, body: None, _frames }))
     }
@@ -121,6 +122,28 @@ fn in_turns(socket: Socket) -> impl AsyncRead + Unpin {
     StreamReader::new(reads.then(|read| yield_now().map(|()| read)).boxed())
 }
 
+/// Discards what the guest no longer takes. h2 ends a connection at its first failed write, and a server may
+/// close while the end of its answer is still to be read. The reader finds any break, after those bytes.
+struct Unfailing(Socket);
+
+impl AsyncWrite for Unfailing {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes).map(|it| it.or(Ok(bytes.len())))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
 fn head_of(status: StatusCode, headers: &HeaderMap, rest: Rest) -> Result<Head, InvalidResponse> {
     let mut text = BytesMut::from(&*format!("HTTP/1.1 {} \r\n", status.as_str()));
     text.extend_from_slice(&write_trailers(headers));
@@ -165,5 +188,50 @@ pub async fn upload(
                 return Ok(false);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    const FRAME_BYTES: usize = 16 << 10;
+
+    fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, stream], payload]
+            .concat()
+    }
+
+    /// A server writes its settings, a 200 and three frames of data, and closes before any of that is read.
+    /// The last frame has `last_flags`. Returns how many bytes come, and how the answer then ends.
+    async fn answer_and_close(last_flags: u8) -> (usize, Result<(), Broken>) {
+        let (near, mut server) = UnixStream::pair().unwrap();
+        let mut http2 = Http2::start(Socket::new(Box::new(near))).await.unwrap();
+        let (response, _body) = http2.begin(b"POST / HTTP/1.1\r\nhost: vole\r\n\r\n").unwrap();
+        while server.read(&mut [0; 4096]).await.unwrap() <= 24 {}
+        let data = [0, 0, last_flags].map(|flags| frame(0, flags, 1, &[7; FRAME_BYTES]));
+        let answer = [frame(4, 0, 0, &[]), frame(1, 4, 1, &[0x88]), data.concat()].concat();
+        server.write_all(&answer).await.unwrap();
+        drop(server);
+        assert_eq!(http2.accept(response.await).unwrap().status, 200);
+        let mut count = 0;
+        loop {
+            match poll_fn(|context| http2.poll_piece(context)).await {
+                Ok(Some(Piece::Data(bytes))) => count += bytes.len(),
+                end => return (count, end.map(drop)),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn an_answer_is_whole_though_its_server_has_closed_before_it_is_read() {
+        assert!(matches!(answer_and_close(1).await, (count, Ok(())) if count == 3 * FRAME_BYTES));
+    }
+
+    #[tokio::test]
+    async fn an_answer_breaks_if_its_server_has_closed_before_its_end() {
+        assert!(answer_and_close(0).await.1.is_err());
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Each test is one cut. `cuts/table.py` has the kinds of stream, the points and the rule.
 
+use std::fs;
 use std::process::Stdio;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -32,6 +33,8 @@ async fn cut_every_stream(cut: &str, side: &str) {
     table.env("ROOST_URL", format!("http://{}", entry.addr()));
     table.env("SURVIVOR_URL", format!("http://{}", survivor.addr()));
     table.env("ROOST_TOKEN", &lab.spec().token).current_dir(lab.dir());
+    let said = lab.dir().join("table.log");
+    table.stderr(fs::File::create(&said).unwrap());
     let mut table = table.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     if table.stdout.as_mut().unwrap().read_u8().await.is_ok() {
         match cut {
@@ -50,7 +53,11 @@ async fn cut_every_stream(cut: &str, side: &str) {
         }
         table.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
     }
-    assert!(table.wait().await.unwrap().success());
+    let (status, said) = (table.wait().await.unwrap(), fs::read_to_string(said).unwrap());
+    // A report shows only how a failure begins, and the table's verdict comes last.
+    let lines = Vec::from_iter(said.lines());
+    let (earlier, verdict) = lines.split_at(lines.len().saturating_sub(20));
+    assert!(status.success(), "{}\nand before that:\n{}", verdict.join("\n"), earlier.join("\n"));
 }
 
 #[tokio::test]

@@ -21,7 +21,9 @@ pub async fn is_inside_namespaces() -> bool {
     again.args(["--exact", std::thread::current().name().unwrap()]).env(INSIDE, "");
     let output = again.output().await.unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
-    assert!(report.contains(" 1 passed"), "{report}{}", String::from_utf8_lossy(&output.stderr));
+    let (before, panic) = report.split_at(report.find("\nthread '").unwrap_or(0));
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(report.contains(" 1 passed"), "{}{before}{errors}", panic.trim_start());
     false
 }
 

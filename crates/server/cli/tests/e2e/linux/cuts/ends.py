@@ -5,6 +5,7 @@
 `room` says how much can be sent at once, which is nothing once the stream has stalled.
 """
 
+import fcntl
 import os
 import select
 import signal
@@ -13,6 +14,7 @@ import struct
 
 PIECE = 4096  # A pipe that has any room takes so much.
 STALL_S = 1
+SIOCOUTQNSD = 0x894B  # Asks how many bytes a socket has yet to send.
 
 
 def is_ready(file, event):
@@ -45,6 +47,13 @@ class Socket:
 
     def finish(self):
         self.connection.shutdown(socket.SHUT_WR)
+
+    def await_sent(self):
+        """Waits until the kernel has sent all that was written, or the connection has broken."""
+        broken = select.poll()
+        broken.register(self.connection, 0)
+        while any(fcntl.ioctl(self.connection, SIOCOUTQNSD, bytes(4))) and not broken.poll(10):
+            pass
 
     def reset(self):
         self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -228,6 +237,9 @@ class Http2(Framed):
         else:
             self.h2.end_stream(1)
         self.flush()
+        # A server closes next, with window updates unread. Its kernel then drops whatever it has not sent.
+        if not self.is_client:
+            self.under.await_sent()
 
     def frame(self):
         while hasattr(event := self.event(), "data"):

@@ -218,7 +218,7 @@ def wait_until_none(complain, among):
         is_final = all("outcome" in it for name in found for it in seen[name].values())
         if is_final or time.monotonic() > since + PATIENCE_S:
             lines = [f"{name}: {why}: {seen[name]}" for name, why in found.items()]
-            sys.exit("\n".join([*lines, inside("cat log").decode()]))
+            sys.exit("\n".join([inside("cat log").decode(), *lines]))
         time.sleep(1)
 
 
