@@ -420,7 +420,7 @@ class Judge:
                 change = changes.get(version := op.json["public_ports"][0])
                 self.expect("update", change and ends[version] >= newest(op.sent) and change.settings.items() <= op.json.items(), op, change)
             if op.quiet and op.ok and op.json["idle_timeout_ms"]:  # It has had no request for 4 s.
-                self.expect("idle-sleep", op.state in ("asleep", "paused"), op)
+                self.expect("idle-sleep", op.state in ("asleep", "paused"), f"it is {op.state}", op)
             if op.bearer == "none" and op.ok and not forked(op):
                 self.expect("private", any(x.settings["public"] and x.sent < op.done and ends[v] >= newest(op.sent) for v, x in changes.items()), op)
 
