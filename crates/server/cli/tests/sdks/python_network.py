@@ -30,29 +30,6 @@ class Rules(unittest.TestCase):
             sandbox.update_network(network)
             self.assertEqual(reached(sandbox), expected, network)
 
-    def test_nothing_widens_what_a_sandbox_reaches_unless_it_is_told_to(self):
-        def check(sandbox, expected, *case):
-            self.assertEqual(reached(sandbox), expected, case)
-            sandbox.kill()
-
-        for shut, expected in [
-            ({"allow_internet_access": False}, []),
-            ({"network": {"deny_out": [ALL_TRAFFIC]}}, []),
-            ({"network": {"allow_out": ["good.test"]}}, ["good"]),
-        ]:
-            sandbox = Sandbox.create(**shut)
-            snapshot = sandbox.create_snapshot().snapshot_id
-            for network in [None, HEADERS] + ([] if expected else [{"deny_out": ["203.0.113.99"]}]):
-                check(Sandbox.create(snapshot, network=network), expected, shut, network)
-            check(Sandbox.create(snapshot, network={"allow_out": ["evil.test"]}), ["evil"], shut)
-            sandbox.update_network(HEADERS)
-            self.assertEqual(sandbox.get_info().network["rules"], HEADERS["rules"])
-            check(sandbox.fork()[0], expected, shut, "a fork")
-            sandbox.update_network({"rules": {}})
-            self.assertFalse(sandbox.get_info().network.get("rules"))
-            sandbox.pause()
-            check(sandbox.connect(), expected, shut, "a resume")
-
     def test_an_empty_list_beside_rules_opens_nothing(self):
         sandbox = Sandbox.create(allow_internet_access=False)
         for empty in ["allow_out", "deny_out"]:
@@ -60,6 +37,8 @@ class Rules(unittest.TestCase):
             self.assertEqual(reached(sandbox), [], empty)
         sandbox.kill()
 
+
+class Snapshots(unittest.TestCase):
     def test_a_snapshot_that_denies_all_is_opened_on_request_and_keeps_its_other_denials(self):
         first = Sandbox.create(network={"deny_out": [ALL_TRAFFIC, "203.0.113.2"]})
         snapshot = first.create_snapshot().snapshot_id
@@ -78,6 +57,40 @@ class Rules(unittest.TestCase):
             shown = sandbox.get_info().network
             self.assertEqual((bool(shown.get("rules")), shown["allow_out"]), (keeps, ["good.test"]))
             sandbox.kill()
+
+
+class NothingWidens:
+    """Nothing widens what a sandbox that is made with SHUT reaches, unless it is told to."""
+
+    def check(self, sandbox, expected, *case):
+        self.assertEqual(reached(sandbox), expected, case)
+        sandbox.kill()
+
+    def test_through_a_snapshot_a_fork_and_a_resume(self):
+        sandbox = Sandbox.create(**self.SHUT)
+        snapshot = sandbox.create_snapshot().snapshot_id
+        for network in [None, HEADERS] + ([] if self.REACHED else [{"deny_out": ["203.0.113.99"]}]):
+            self.check(Sandbox.create(snapshot, network=network), self.REACHED, network)
+        self.check(Sandbox.create(snapshot, network={"allow_out": ["evil.test"]}), ["evil"])
+        sandbox.update_network(HEADERS)
+        self.assertEqual(sandbox.get_info().network["rules"], HEADERS["rules"])
+        self.check(sandbox.fork()[0], self.REACHED, "a fork")
+        sandbox.update_network({"rules": {}})
+        self.assertFalse(sandbox.get_info().network.get("rules"))
+        sandbox.pause()
+        self.check(sandbox.connect(), self.REACHED, "a resume")
+
+
+class WithoutInternet(NothingWidens, unittest.TestCase):
+    SHUT, REACHED = {"allow_internet_access": False}, []
+
+
+class DenyingAll(NothingWidens, unittest.TestCase):
+    SHUT, REACHED = {"network": {"deny_out": [ALL_TRAFFIC]}}, []
+
+
+class AllowingOne(NothingWidens, unittest.TestCase):
+    SHUT, REACHED = {"network": {"allow_out": ["good.test"]}}, ["good"]
 
 
 class Secrets(unittest.TestCase):

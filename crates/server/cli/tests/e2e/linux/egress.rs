@@ -119,7 +119,10 @@ async fn python_sets_and_updates_a_sandboxs_network() {
     }
     let internet = Internet::start().await;
     let lab = internet.fleet(3).await;
-    succeeds(&mut e2b::sdk(&lab, "python", "python_network.py", &["Rules"])).await;
+    // Together they run curl in some thirty emulated guests, which can outlast the wait for one command.
+    for class in ["Rules", "Snapshots", "WithoutInternet", "DenyingAll", "AllowingOne"] {
+        succeeds(&mut e2b::sdk(&lab, "python", "python_network.py", &[class])).await;
+    }
 }
 
 #[tokio::test]
