@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 727: 692 fixed, 21 open, 2 assumed, 12 limit.
+There are 729: 694 fixed, 21 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -764,3 +764,5 @@ There are 727: 692 fixed, 21 open, 2 assumed, 12 limit.
 | P1861 | [A rolling restart of a busy fleet stalls requests](P1861-rolling-restart-stalls-a-busy-fleet.md) | open |  |
 | P1862 | [One throttled folder starves a whole host of the bucket](P1862-one-throttled-folder-starves-a-host.md) | open |  |
 | P1931 | [`roost webhook ls` got 400](P1931-webhooks-cannot-be-listed.md) | fixed |  |
+| P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
+| P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |
