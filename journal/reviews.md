@@ -1111,6 +1111,15 @@ No limit, size or seed was changed. The last column counts failures under the sa
 On that SeaweedFS, `the_root_disk_of_a_machine_that_goes_to_sleep_does_not_wait_for_its_memory` failed once. By reading, its host had not yet found the link full, which is
 what is left of [L45](bugs/L45-root-disk-waits-behind-a-checkpoint.md). It then passed 80 runs, half of them with delays, and is unchanged.
 
+Two more were changed later, and **nobody else has checked them yet.**
+
+| Test | What it assumed | Change | Failures |
+| --- | --- | --- | --- |
+| `every_stream_that_is_not_cut_arrives_whole` | A kernel sends what was written, though its socket is closed with input unread. | [Its servers wait until that is sent](bugs/P2141-grpc-answer-breaks-when-its-server-closes.md). | On three busy cores, 1 of 4 and then none of 12. |
+| `python_sets_and_updates_a_sandboxs_network` | Some thirty emulated guests run `curl` within the 90 s that one command is given. That took about 55 s on two cores, and a run that failed was making steady progress. | Its cases are five commands on one fleet, so each has the 90 s. The assertions are the same. | On three busy cores, 2 of 3 before. |
+
+`machines_that_are_swamped_do_not_starve_their_neighbour` passed 20 of 20 runs then, 14 of them on one busy core, and is unchanged.
+
 
 ## The tests that were changed after `c2907c86`
 

@@ -31,3 +31,4 @@ and Nagle's algorithm sometimes still held the trailers. So they never left the 
 
 That was 1 of 4 runs on three busy cores. In a table of 40 such calls, the one that broke had 21 bytes unsent at its close, and the 39 others had none.
 The table's servers of HTTP/2 now wait until their kernel has sent the answer. They still close with input unread, and the table's rule is the same.
+After that change alone, 160 of 160 such calls were whole, and the test passed 12 of 12 times on the same cores.

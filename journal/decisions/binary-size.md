@@ -27,8 +27,18 @@ Each row adds to the one above. They are of different commits on one day, so dif
 | Four units for each of our crates and one for each library; crates that no request runs are built for size; the linker merges functions and packs relocations. These were not measured apart. | **59.6 MB** |
 | The host's crate is built for size too. Not kept. | 55.4 MB |
 
-With the rest of that day's code the binary has 60.2 MB. The aim was 50 MB, and **it is missed.** What is left is spread thinly: no function of ours has more than 0.4 MB, and the standard library's generic code, such as `BTreeMap` and sorting, has about 9 MB.
-The known ways down are one unit for every crate, and building the host and the last pass of LTO for size. [`scripts/release` does two of those](packages.md#the-binarys-size). The first makes each build minutes longer,
+With the rest of that day's code the binary had 60.2 MB, which left too little room for new features. Both of these are of that commit:
+
+| Units | Size | The host, and then `roost` with LTO |
+| --- | ---: | ---: |
+| **One for every crate but the host and `roost`, which keep four** | **57.1 MB** | 179 s and 405 s |
+| One for every crate | 53.5 MB | 411 s and 342 s |
+
+Each was built once, with its symbols, and stripped afterwards. That left the guests' program with its symbols, so their 1.0 MB has been subtracted. The computer had five tasks for each core,
+and the times show only that the host's one unit takes minutes more. The speed of neither binary was measured. If room runs out again, the second row is two lines less in `Cargo.toml`.
+
+The aim was 50 MB, and **it is missed.** What is left is spread thinly: no function of ours has more than 0.4 MB, and the standard library's generic code, such as `BTreeMap` and sorting, has about 9 MB.
+The known ways down are that second row, and building the host and the last pass of LTO for size. [`scripts/release` does two of those](packages.md#the-binarys-size). The first makes each build minutes longer,
 and the others touch the code that every request runs, by an amount that nobody has measured. So `scripts/test` holds `cargo build --release` to 62 MB, and `scripts/release` holds its own binary to 50, though the gate does not run that script.
 
 Moving the API and the command line's client to crates of their own would let those be built for size alone. That should give about 6 MB, and was not tried.
