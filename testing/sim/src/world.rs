@@ -448,6 +448,7 @@ impl World {
         let Setup { slots, ride_out, .. } = self.setup;
         let config = Config {
             host: name.clone(),
+            build: "simulated",
             zone: self.zone_at(address),
             address,
             slots,

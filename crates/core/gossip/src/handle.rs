@@ -199,6 +199,16 @@ impl Gossip {
         self.0.step(|protocol, _| protocol.set_summary(summary));
     }
 
+    /// Names this host's build, for the load reports that follow.
+    pub fn set_build(&self, build: &'static str) {
+        self.0.step(|protocol, _| protocol.set_build(build));
+    }
+
+    /// The build that a member has said it runs.
+    pub fn build_of(&self, member: IncarnationId) -> Option<String> {
+        crate::condition::build_after(&self.0.read().replica.report(member)?.paused)
+    }
+
     /// Tells the fleet the zone of this incarnation, and of all later ones.
     pub fn set_zone(&self, zone: Zone) {
         self.0.step(|protocol, _| protocol.set_zone(zone));

@@ -30,6 +30,7 @@
 
 mod changes;
 mod compression;
+mod condition;
 mod copy_pace;
 mod departures;
 mod driver;
@@ -45,6 +46,7 @@ mod swim;
 mod tuning;
 
 pub use changes::Changes;
+pub use condition::Condition;
 pub use handle::{Gossip, Stats};
 pub use members::{Member, Status, Summary};
 pub use search::{Among, Query, Search};

@@ -37,6 +37,9 @@ pub struct Summary {
     pub drivers: roost_types::Drivers,
     /// What it runs Linux guests on, which says whose memory it can resume.
     pub platform: Option<roost_types::Platform>,
+    /// How it is doing, unless its build does not say. This is sent apart from the rest.
+    #[serde(skip)]
+    pub condition: Option<crate::Condition>,
 }
 
 impl Summary {

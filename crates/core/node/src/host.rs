@@ -34,6 +34,8 @@ use crate::standing::RollCaller;
 pub struct Config {
     /// Its name.
     pub host: HostName,
+    /// What tells its program from other builds.
+    pub build: &'static str,
     /// What it may fail together with.
     pub zone: Option<Zone>,
     /// Where its peers reach it.

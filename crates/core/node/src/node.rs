@@ -41,6 +41,7 @@ impl Node {
         let env = parts.env.clone();
         let (lease, watched) = take_lease(&config, &parts).await;
         let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.incarnation().clone());
+        gossip.set_build(config.build);
         if let Some(zone) = config.zone.clone() {
             gossip.set_zone(zone);
         }

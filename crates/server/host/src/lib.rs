@@ -12,10 +12,11 @@
 //! | `auth` | makes and checks tokens |
 //! | `secrets` | keeps projects' secrets, and encrypts what must not lie in the bucket as it is |
 //! | `metrics`, `error` | Prometheus metrics, and the shape of errors |
-//! | `tuning` | holds the timeouts and limits |
+//! | `build_name`, `tuning` | this build's name, and the timeouts and limits |
 
 mod api;
 mod auth;
+mod build_name;
 mod commands;
 mod dispatch;
 mod error;
@@ -26,6 +27,7 @@ mod secrets;
 mod tuning;
 
 pub use api::AUDIT_TARGET;
+pub use build_name::build_name;
 pub use commands::{doctor, fleet};
 pub use process::args::{Args, resolve, ride_out_s};
 pub use process::crash_monitor::main_if_crash_monitor;

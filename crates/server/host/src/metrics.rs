@@ -38,6 +38,7 @@ pub fn install() -> anyhow::Result<PrometheusHandle> {
         WAIT,
         "From a request's arrival at this host to the head of the guest's answer, by kind of wake"
     );
+    metrics::gauge!("roost_build_info", "build" => crate::build_name::build_name()).set(1);
     start_at_zero();
     Ok(handle)
 }

@@ -131,3 +131,18 @@ fn a_restart_in_place_that_a_long_request_holds_up_keeps_no_other_machine_waitin
         assert!(world.until(seconds(3), || owned_by_any(world, &names, &living) == names).await);
     });
 }
+
+#[test]
+fn a_fleet_has_settled_only_once_a_restarted_host_has_its_machines_back() {
+    scenario(hosts(3), async |world| {
+        let (_, homes) = sleepers(world).await;
+        let ((host, own), watcher) = (&homes[0], homes[1].0.node().expect("it is running"));
+        let is_settled = || watcher.hosts().iter().all(|it| it.is_settled);
+        assert!(is_settled() && world.terminate(host).await);
+        let host = world.restart(host);
+        assert!(world.until(seconds(5), || host.node().is_some_and(|it| it.is_ready())).await);
+        assert!(world.until(seconds(5), is_settled).await);
+        assert_eq!(owned_by(world, own, &host), *own);
+        assert!(watcher.hosts().iter().all(|it| it.build.as_deref() == Some("simulated")));
+    });
+}

@@ -29,6 +29,7 @@ const MAX_AWAKE_BYTES: usize = PAYLOAD_BYTES - 80;
 /// What waits to be pushed.
 pub struct Outbox {
     pub summary: Summary,
+    build: &'static str,
     zone: Option<Zone>,
     awake: BTreeSet<Name>,
     paused: BTreeSet<Name>,
@@ -53,6 +54,7 @@ impl Outbox {
     pub fn new(now: Instant) -> Self {
         Self {
             summary: Summary::default(),
+            build: "",
             zone: None,
             awake: BTreeSet::new(),
             paused: BTreeSet::new(),
@@ -129,6 +131,10 @@ impl Protocol {
         self.outbox.report_stale |= summary != self.outbox.summary;
         self.outbox.report_urgent |= summary.urgent() != self.outbox.summary.urgent();
         self.outbox.summary = summary;
+    }
+
+    pub fn set_build(&mut self, build: &'static str) {
+        self.outbox.build = build;
     }
 
     pub fn set_zone(&mut self, zone: Zone) {
@@ -288,16 +294,18 @@ impl Protocol {
         let seq_of = |name| self.replica.seq_of(self.me.id, name);
         // The two lists share one limit, and the awake machines come first.
         let (mut bytes, mut pretended) = (0, self.outbox.pretended.iter().copied());
-        let [awake, paused] = [&self.outbox.awake, &self.outbox.paused].map(|names| {
+        let [awake, mut paused] = [&self.outbox.awake, &self.outbox.paused].map(|names| {
             let seqs: BTreeSet<_> = names.iter().filter_map(seq_of).chain(&mut pretended).collect();
             let gaps = seqs.into_iter().scan(0, |previous, seq| {
                 let gap = seq - std::mem::replace(previous, seq);
                 bytes += size_of(&gap);
                 (bytes <= MAX_AWAKE_BYTES).then_some(gap)
             });
-            gaps.collect()
+            Vec::from_iter(gaps)
         });
-        let report = LoadReport { summary: self.outbox.summary, awake, paused };
+        let Outbox { summary, build, .. } = self.outbox;
+        paused.extend(summary.condition.into_iter().flat_map(|it| it.trailer(build)));
+        let report = LoadReport { summary, awake, paused };
         if self.outbox.report_urgent || self.replica.report(self.me.id) != Some(&report) {
             self.replica.write_report(self.me.id, report);
         }

@@ -7,8 +7,8 @@ use roost_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Summary;
 use crate::message::{from_tags, with_tags};
+use crate::{Condition, Summary};
 
 /// How often a row has been published again, under the same stamp, by another author. It breaks
 /// the tie, so that the new author's copy wins.
@@ -50,7 +50,7 @@ pub struct LoadReport {
     pub summary: Summary,
     /// The gaps between the numbers of its awake machines' rows: about a byte a machine.
     pub awake: Vec<u64>,
-    /// The same for its paused machines.
+    /// The same for its paused machines, and then its [`Condition`].
     pub paused: Vec<u64>,
 }
 
@@ -108,7 +108,10 @@ impl Entry {
     pub fn decode(bytes: &[u8], author: IncarnationId) -> Option<Self> {
         let (encoded, []) = postcard::take_from_bytes(bytes).ok()? else { return None };
         Some(match encoded {
-            Encoded::LoadReport(report) => Self::LoadReport(report),
+            Encoded::LoadReport(mut report) => {
+                report.summary.condition = Condition::after(&report.paused);
+                Self::LoadReport(report)
+            }
             Encoded::Zone(zone) => Self::Zone(zone),
             Encoded::Row { row, reissue } => Self::Row { row, reissue },
             Encoded::Tagged(bytes) => {

@@ -184,6 +184,15 @@ impl GuestMemory {
         Some(host.available_bytes).filter(|bytes| *bytes < reserve(&host))
     }
 
+    /// The share of the memory above the reserve that is in use, by anything but paused guests.
+    pub fn pressure(&self) -> f32 {
+        let state = self.state.lock();
+        let Some(host) = state.host else { return 0.0 };
+        let paused_bytes: u64 = state.paused.values().map(|it| it.guest.frozen_bytes()).sum();
+        let used = host.total_bytes.saturating_sub(host.available_bytes + paused_bytes);
+        (used as f32 / (host.total_bytes - reserve(&host)).max(1) as f32).min(1.0)
+    }
+
     /// Whether half of the reserve is gone. Guests that can be halted never take that much by themselves.
     pub fn is_running_out(&self) -> bool {
         self.state.lock().host.is_some_and(|it| it.available_bytes < reserve(&it) / 2)

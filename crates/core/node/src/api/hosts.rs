@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use roost_fence::lease::Renewals;
-use roost_gossip::{Member, Status};
+use roost_gossip::{Condition, Member, Status, Summary};
 use roost_types::{Code, HostName, Result, Zone};
 
 use super::Node;
@@ -27,6 +27,12 @@ pub struct HostInfo {
     pub machines: u32,
     /// How many of those have a guest.
     pub running: u32,
+    /// Its build, if it has said.
+    pub build: Option<String>,
+    /// How near its scarcest resource is to its limit, from 0 to 100, if it has said.
+    pub pressure: Option<u8>,
+    /// Whether it has no moves or restores waiting.
+    pub is_settled: bool,
 }
 
 /// How a host is, from best to worst.
@@ -123,8 +129,11 @@ impl Node {
 
     fn host_info(&self, local: &LocalIncarnation, member: Member) -> (Member, HostInfo) {
         let (mut summary, mut zone) = (member.summary, member.zone.clone());
+        let mut build = local.gossip().build_of(member.incarnation.id);
+        let has_reported = summary != Summary::default();
         if member.incarnation.id == local.id() {
             (summary, zone) = (local.machines.summary(), self.host.config.zone.clone());
+            build = Some(self.host.config.build.to_owned());
         } else if let Some(draining) =
             self.state.draining_hints.get(&member.incarnation.id, local.env.now())
         {
@@ -133,7 +142,7 @@ impl Node {
         // The replica is ahead of the summaries, and has the effects of this host's own calls.
         summary.machines = local.gossip().owned_by(member.incarnation.id) as u32;
         if local.gossip().has_ended(member.incarnation.id) {
-            summary.running = 0;
+            (summary.running, summary.condition) = (0, Some(Condition::default()));
         }
         let status = match member.status {
             Status::Alive if summary.draining => HostStatus::Draining,
@@ -141,9 +150,17 @@ impl Node {
             Status::Suspect => HostStatus::Suspect,
             Status::Dead => HostStatus::Dead,
         };
-        let roost_gossip::Summary { slots, machines, running, .. } = summary;
+        let Summary { slots, machines, running, condition, .. } = summary;
+        let says_settled = condition.map_or(has_reported, |it| it.is_settled);
+        let is_settled = match status {
+            HostStatus::Alive => says_settled,
+            HostStatus::Draining => says_settled && machines == 0,
+            HostStatus::Suspect | HostStatus::Dead => machines == 0,
+        };
+        let pressure = condition.map(|it| it.pressure);
         let name = member.incarnation.host.clone();
-        let info = HostInfo { name, zone, status, slots, machines, running };
+        let info =
+            HostInfo { name, zone, status, slots, machines, running, build, pressure, is_settled };
         (member, info)
     }
 }

@@ -61,6 +61,7 @@ pub(super) async fn hand_over(
     taker: &Member,
     even_if_awake: bool,
 ) {
+    let _moving = local.machines.gauges.moves.token();
     await_fetch(local, name, taker, even_if_awake).await;
     let deadline = local.env.now() + REQUEST_DEADLINE;
     let command = Command::Take { from: Some(local.lease.incarnation().clone()), even_if_awake };

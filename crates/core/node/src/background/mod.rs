@@ -34,10 +34,11 @@ pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(report_awake(local.clone()));
 }
 
-/// Gossips which machines are awake or paused, for listings. It costs no row.
+/// Gossips how this host is doing, and for listings which machines are awake or paused. It costs no row.
 async fn report_awake(local: Arc<LocalIncarnation>) {
     let (mut awake, mut paused) = (Vec::new(), Vec::new());
     loop {
+        local.machines.sample_condition();
         local.env.sleep_coarsely(AWAKE_REPORT_EVERY).await;
         if local.machines.summary().running > 0 || !awake.is_empty() {
             awake = local.machines.awake();

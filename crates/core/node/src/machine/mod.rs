@@ -13,6 +13,7 @@
 
 mod actor;
 mod awake_caps;
+mod condition;
 mod context;
 mod copy_ahead;
 mod create;

@@ -14,6 +14,7 @@ use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Name};
 use tokio_util::task::TaskTracker;
 
 use super::awake_caps::AwakeCaps;
+use super::condition::Gauges;
 use super::dormant::Dormant;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
@@ -52,6 +53,7 @@ pub(crate) struct Machines {
     pub(super) unanswered: TaskTracker,
     pub(super) checks: Checks,
     pub shelf: Shelf,
+    pub gauges: Gauges,
     pub(super) awake_caps: AwakeCaps,
     pub(super) slots: u32,
     pub(super) drivers: Drivers,
@@ -180,6 +182,7 @@ impl Machines {
             awake_caps: AwakeCaps::new(),
             checks: Checks::default(),
             shelf: Shelf::default(),
+            gauges: Gauges::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
             inner: Mutex::default(),
@@ -255,6 +258,7 @@ impl Machines {
 
     pub fn summary(&self) -> Summary {
         let inner = self.inner.lock();
+        let has_machines_to_give = inner.phase >= HostPhase::Draining && inner.slots_taken > 0;
         Summary {
             slots: self.slots,
             machines: inner.slots_taken,
@@ -267,6 +271,7 @@ impl Machines {
             },
             drivers: self.drivers,
             platform: self.host.parts.driver.platform(),
+            condition: Some(self.gauges.condition(has_machines_to_give)),
         }
     }
 

@@ -49,6 +49,7 @@ impl ActorContext {
         mut deadline: Instant,
     ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
+        let _moving = self.machines.gauges.moves.token();
         let (env, began) = (&self.machines.env, self.machines.env.now());
         let report = loop {
             let call = Call::command(&self.name, Command::Release { even_if_awake });

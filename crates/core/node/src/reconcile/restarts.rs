@@ -27,6 +27,7 @@ use crate::tuning::reconcile::{
 /// Claims the machines that earlier processes of this host have left. Each is tried once, and what
 /// fails is rescued like any other orphan.
 pub(super) async fn take_back(local: Arc<LocalIncarnation>) {
+    let mut moving = Some(local.machines.gauges.moves.token());
     while !local.gossip().is_caught_up() {
         local.env.sleep(SHORT_PAUSE).await;
     }
@@ -35,10 +36,13 @@ pub(super) async fn take_back(local: Arc<LocalIncarnation>) {
     while local.env.now() < until {
         let mut rows = left_by_predecessors(&local);
         rows.retain(|row| local.lease.is_live() && tried.insert(row.name().clone()));
+        let token =
+            moving.take().or_else(|| rows.first().map(|_| local.machines.gauges.moves.token()));
         let in_fleet = local.gossip().unowned().max(rows.len()).max(1);
         let share_per_s = FLEET_RESCUES_PER_S.end() * rows.len() / in_fleet;
         let limit = RateLimit::new(share_per_s.clamp(1, TAKE_BACKS_PER_S) as u32, 1);
         limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, |row| claim(&local, row)).await;
+        drop(token);
         local.env.sleep_coarsely(POLL_INTERVAL).await;
     }
 }

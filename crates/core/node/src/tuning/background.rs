@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-/// How often a host gossips which of its machines are awake.
+/// How often a host gossips how it is doing, and which of its machines are awake.
 pub const AWAKE_REPORT_EVERY: Duration = Duration::from_secs(1);
+/// It gives its pressure in steps of so many percent.
+pub const PRESSURE_STEP: u8 = 5;
 /// How often a host looks whether the fleet's format can be raised, while an upgrade is under way.
 pub const FORMAT_CHECK_EVERY: Duration = Duration::from_secs(2);
 /// How often one host looks for documents that lack a checksum or a mark, if no host leaves.

@@ -9,11 +9,13 @@ use super::table::{Column, Output};
 
 const COLUMNS: &[Column] =
     &[("NAME", "name"), ("STATUS", "status"), ("MACHINES", "machines"), ("RUNNING", "running")];
+const CONDITION: &[Column] =
+    &[("PRESSURE", "pressure"), ("SETTLED", "settled"), ("BUILD", "build")];
 
 pub async fn list(api: &Api, output: Output) -> anyhow::Result<()> {
     let fleet = api.call(Method::GET, "/v1/hosts", None).await?;
     let zone = fleet["zones"].get(0).map(|_| ("ZONE", "zone"));
-    output.table(&fleet, "hosts", &[COLUMNS, zone.as_slice()].concat())
+    output.table(&fleet, "hosts", &[COLUMNS, zone.as_slice(), CONDITION].concat())
 }
 
 pub async fn drain(api: &Api, output: Output, host: &HostName, undo: bool) -> anyhow::Result<()> {

@@ -71,3 +71,21 @@ async fn a_host_refuses_a_zone_that_is_no_name() {
         assert!(!output.status.success() && said.contains("1 to 63 letters"), "{said}");
     }
 }
+
+#[tokio::test]
+async fn every_host_shows_its_build_and_its_pressure_and_settles() {
+    let lab = in_zones(&["a", "b"], 1).await;
+    for name in ["one", "other"] {
+        lab.client(0).make(name).await;
+    }
+    let hosts = async || fleet_seen_by(&lab, 0).await["hosts"].as_array().unwrap().clone();
+    until("both hosts are full, and have settled", async || {
+        hosts().await.iter().all(|it| it["pressure"] == 1.0 && it["settled"] == true)
+    })
+    .await;
+    let builds = Vec::from_iter(hosts().await.into_iter().map(|it| it["build"].clone()));
+    let (version, id) = builds[0].as_str().unwrap().split_once('+').unwrap();
+    assert_eq!((version, id.len(), &builds[1]), (env!("CARGO_PKG_VERSION"), 8, &builds[0]));
+    assert_eq!(lab.total("roost_build_info").await, 2.0);
+    assert!(lab.total("roost_host_pressure").await >= 2.0);
+}

@@ -78,6 +78,16 @@ struct Host {
     machines: u32,
     /// How many of them are awake.
     running: u32,
+    /// Its version and the identity of its binary, as in its `roost_build_info`. It is null for a
+    /// release that does not say, and so is `pressure`.
+    #[schema(required)]
+    build: Option<String>,
+    /// How near the scarcest of its CPU, its memory and its slots is to its limit, in steps of 0.05.
+    #[schema(required, minimum = 0, maximum = 1)]
+    pressure: Option<f64>,
+    /// Whether it has no moves or restores waiting. Stop the next host of a rolling restart only when
+    /// every host has settled.
+    settled: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -98,9 +108,20 @@ impl From<HostInfo> for Host {
             HostStatus::Dead => Health::Dead,
             HostStatus::Draining => Health::Draining,
         };
-        let HostInfo { name, slots, machines, running, .. } = host;
+        let HostInfo { name, slots, machines, running, build, is_settled: settled, .. } = host;
+        let pressure = host.pressure.map(|percent| f64::from(percent) / 100.0);
         let zone = host.zone.map(|zone| zone.to_string());
-        Self { name: name.to_string(), zone, status, slots, machines, running }
+        Self {
+            name: name.to_string(),
+            zone,
+            status,
+            slots,
+            machines,
+            running,
+            build,
+            pressure,
+            settled,
+        }
     }
 }
 

@@ -53,6 +53,9 @@ mod tests {
             slots: 1,
             machines: 0,
             running: 0,
+            build: None,
+            pressure: None,
+            is_settled: true,
         }
     }
 

@@ -235,6 +235,7 @@ fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
     let a_quarter = || driver.memory().map_or(0, |memory| memory.total_bytes / 4);
     Config {
         host: args.name.clone(),
+        build: crate::build_name::build_name(),
         zone: args.zone.clone(),
         address,
         slots: args.slots,
