@@ -70,7 +70,11 @@ impl Attempt {
         match &self.outcome {
             None => true,
             Some(Err(failure)) => !failure.is_refusal(),
-            Some(Ok(_)) => false,
+            // One of a set of forks may be in doubt, though the call has succeeded.
+            Some(Ok(reply)) => reply
+                .forks
+                .iter()
+                .any(|it| it.as_ref().is_err_and(|it| it.code == Code::Interrupted)),
         }
     }
 }
