@@ -2,36 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use parking_lot::Mutex;
 use roost_gossip::Condition;
-use roost_types::Name;
-use tokio_util::task::TaskTracker;
 
+use super::gauges::Sample;
 use super::phase::{Phase, StartStep};
 use super::table::Machines;
 use crate::tuning::background::PRESSURE_STEP;
-
-#[derive(Default)]
-pub(crate) struct Gauges {
-    /// Each move to or from this host holds a token, and so does its taking back after a restart.
-    pub moves: TaskTracker,
-    last: Mutex<Sample>,
-}
-
-#[derive(Default)]
-struct Sample {
-    condition: Condition,
-    resuming: BTreeSet<Name>,
-}
-
-impl Gauges {
-    /// The last sample, unless a move has begun since.
-    pub(super) fn condition(&self, has_machines_to_give: bool) -> Condition {
-        let last = self.last.lock().condition;
-        let is_settled = last.is_settled && self.moves.is_empty() && !has_machines_to_give;
-        Condition { is_settled, ..last }
-    }
-}
 
 impl Machines {
     /// Measures the host, and tells the fleet if much has changed.

@@ -23,6 +23,7 @@ mod disposition;
 mod dormant;
 mod fetch_ahead;
 mod gate;
+mod gauges;
 mod last_rules;
 mod log_writer;
 mod long_calls;

@@ -14,8 +14,8 @@ use roost_types::{Code, Drivers, Env, IncarnationId, Instant, Name};
 use tokio_util::task::TaskTracker;
 
 use super::awake_caps::AwakeCaps;
-use super::condition::Gauges;
 use super::dormant::Dormant;
+use super::gauges::Gauges;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
 use super::restore_checks::Checks;
