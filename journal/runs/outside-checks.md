@@ -870,3 +870,16 @@ The separate checker had two faults, and both were mended.
 - It found the write before a new epoch by the time of its answer. It now takes the last of the earlier epoch. With one answer delayed in a record, it used to report `disk-flushed`, and no longer does. It still catches seven planted losses of seven.
 
 The report on `idle-sleep` in [the closing check](closing-check.md) did not recur in 229 checks. It came again in `small-crashes` with the seed 935602512, and was traced to [P2140](../bugs/P2140-status-of-a-moving-machine.md). A guess that moves or restores start the idle timeout again was tried, and is wrong: they leave the machine asleep.
+
+## The gate's four mixes, on a busy computer
+
+These ran two at a time on three cores, beside other tests. The first six or so were of a debug build of `2f1ae9bf`, and the rest had the fix of P2140. **All held.**
+
+| Mix | Seeds |
+| --- | --- |
+| `projects` | 635219891, 842717545, 979283150, 809947462, 311598345, 33420416 |
+| `rolling-crashes` | 895511886, 149156466, 433242594, 932327007, 862975663, 935468511, 614193840 |
+| `access` | 492605070, 395516243, 978113330, 146901857, 806085641, 630399943 |
+| `small-crashes` | 351731022, 102735847, 267970, 61018499, 978823837, 520226343, 592602098 |
+
+A copy of the check that asks for every status each 30 ms ran `small-crashes` with the seed 935602512 four times. One of the two runs before the fix showed P2140, and neither of the two after it.
