@@ -1,6 +1,6 @@
 # P1580. A bucket that has become slow is taken for a swamped one
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate test of the promises `herds` and `failover`.
 
@@ -13,7 +13,7 @@ A host also served only 3 small cold wakes a second, and refused the rest.
 
 ## Cause
 
-The limiter's targets go by the lowest latency that the process has ever seen. Every wake and takeover misses its target and lowers its limit, though fewer of them make none quicker.
+The limiter's targets went by the lowest latency that the process had ever seen. Every wake and takeover missed its target and lowered its limit, though fewer of them made none quicker.
 
 For wakes of 1 MiB or more, and for takeovers, this is as old as the limiter. For small wakes it came with the fix of [P1200](P1200-small-wakes-swamp-a-bucket.md).
 That fix is kept, since without it a whole fleet could collapse after a wipe, and to undo it would help only small wakes.
@@ -38,12 +38,11 @@ A lease's term is 2.5 s, and a lost lease is worse than a late answer. This was 
 
 In a variant, a renewal also counted if at most four wakes were in flight. In `the_queue_that_a_fleet_makes_at_a_store_is_not_taken_for_distance` the slowest call then rose from 0.6 s to 3.3 s.
 
-Two other ways were not tried. All hosts could pause such work at the same moment, to time a renewal. Or a host could raise its limits on trial, and go back if the latency follows.
-A fix must replace the second assertion of `a_bucket_that_was_always_slow_is_not_taken_for_overloaded`, which demands today's behaviour.
+## Fix
 
-## Known issue
+A host [believes a higher latency on trial](../decisions/bucket-distance.md), and goes back if the latency follows its work.
 
-If the bucket becomes much slower than a host has known it, that host takes it for overloaded until it is quick again. At 0.6 or 0.7 s a call, a host served about 3 cold wakes a second and refused the rest,
-and a failover of 117 machines took 19.7 s. It is against `herds` and `failover`.
-`known_bug_a_failover_is_in_time_on_a_bucket_that_has_become_slow`, `known_bug_a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow`, `known_bug_a_bucket_that_has_become_slow_with_no_work_is_taken_for_distant`
-and `known_bug_wakes_keep_their_pace_if_the_bucket_becomes_slow_while_some_are_running` show it.
+## Test
+
+`a_failover_is_in_time_on_a_bucket_that_has_become_slow`, `a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow`, `a_bucket_that_has_become_slow_with_no_work_is_taken_for_distant`
+and `wakes_keep_their_pace_if_the_bucket_becomes_slow_while_some_are_running`

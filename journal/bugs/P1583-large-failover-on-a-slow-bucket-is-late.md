@@ -6,7 +6,9 @@
 
 ## Cause
 
-It has not been traced, and no fix has been tried. It has been seen only in the simulator.
+The lease ends after about 4.4 s, and the calls that must follow each other take 4.7 s more, which leaves room for about one. It has been seen only in the simulator.
+
+A host's 200 takeovers also waited for its 256 calls in flight, so requests now get twice as many of a distant bucket. With that, 22 schedules took 9.6 to 9.9 s, and the next took 10.2 s. That last wait has not been traced.
 
 ## On a still slower bucket
 
@@ -16,5 +18,5 @@ A fenced takeover is several calls in a row, so some latency defeats any fixed t
 
 ## Known issue
 
-With 400 machines on a dead host, two busy survivors and 0.78 s for each call to the bucket, the last machine can answer after 10.5 s. That is against `failover`.
+With 400 machines on a dead host, two busy survivors and 0.78 s for each call to the bucket, the last machine can answer after 10.2 s. That is against `failover`.
 `known_bug_a_paced_failover_is_in_time_while_every_call_takes_780_ms` shows it.

@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 729: 694 fixed, 21 open, 2 assumed, 12 limit.
+There are 731: 698 fixed, 19 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -748,7 +748,7 @@ There are 729: 694 fixed, 21 open, 2 assumed, 12 limit.
 | P1553 | [A build missed an account on a last line with no newline](P1553-build-misses-the-last-account.md) | fixed |  |
 | P1555 | [A pull missed the image in an index that names no platforms](P1555-pull-misses-the-image-in-an-index.md) | fixed |  |
 | P1563 | [A build's wipe called a small, sound disk damaged](P1563-wipe-called-a-small-disk-damaged.md) | fixed |  |
-| P1580 | [A bucket that has become slow is taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | open |  |
+| P1580 | [A bucket that has become slow is taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
 | P1583 | [A large failover can be slightly late while each call to the bucket takes 0.78 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | open |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
@@ -762,7 +762,9 @@ There are 729: 694 fixed, 21 open, 2 assumed, 12 limit.
 | P1829 | [A question that was left open for 3 s showed a false outage](P1829-dashboard-question-shows-an-outage.md) | fixed |  |
 | P1860 | [A busy fleet stays swamped long after an outage or a surge](P1860-busy-fleet-stays-swamped.md) | open |  |
 | P1861 | [A rolling restart of a busy fleet stalls requests](P1861-rolling-restart-stalls-a-busy-fleet.md) | open |  |
-| P1862 | [One throttled folder starves a whole host of the bucket](P1862-one-throttled-folder-starves-a-host.md) | open |  |
+| P1862 | [One throttled folder starves a whole host of the bucket](P1862-one-throttled-folder-starves-a-host.md) | fixed |  |
 | P1931 | [`roost webhook ls` got 400](P1931-webhooks-cannot-be-listed.md) | fixed |  |
+| P2060 | [A conflict on one key slowed all of a host's calls](P2060-conflict-slows-a-host.md) | fixed |  |
+| P2061 | [A store that wants bare ETags was called unsafe](P2061-bare-etags-are-called-unsafe.md) | fixed |  |
 | P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
 | P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |

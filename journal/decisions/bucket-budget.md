@@ -1,6 +1,6 @@
 # A host's budget for the bucket
 
-This is now the rate limit in [the limiter](limiter.md).
+This is now the rate limit in [the limiter](limiter.md). [Backing off by folder](backing-off.md) changed when it falls, and by how much.
 
 ## The problem
 

@@ -32,6 +32,9 @@ struct Args {
     /// How long the load goes on after a fault
     #[arg(long, default_value_t = 30)]
     aftermath_s: u64,
+    /// Every host's `--ride-out-s`, in place of the row's own
+    #[arg(long)]
+    ride_out_s: Option<u64>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Also print each second
@@ -82,6 +85,7 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         ("busy-kill", busy(Fault::Kill, 0)),
         ("busy-zone", busy(Fault::LoseComputer, 0)),
         ("busy-outage", busy(Fault::Freeze, 30)),
+        ("busy-wipe", busy(Fault::Wipe, 0)),
         ("busy-surge", busy(Fault::Surge, 15)),
         ("linux-lost", linux()),
         ("linux-popular-lost", Scenario { popular_per_s: 50, ..linux() }),
@@ -102,7 +106,11 @@ fn main() {
         roost_sim::print_logs();
     }
     println!("{HEADER}\n{}|", "| --- ".repeat(HEADER.matches('|').count() - 1));
-    for (name, scenario) in scenarios(&args) {
+    for (name, mut scenario) in scenarios(&args) {
+        if let Some(seconds) = args.ride_out_s {
+            scenario.setup.ride_out = Duration::from_secs(seconds);
+            scenario.setup.has_ride_out_flag = true;
+        }
         if args.rows.is_empty() || args.rows.iter().any(|row| row == name) {
             let report = scenario.run(args.seed);
             match &report.violation {

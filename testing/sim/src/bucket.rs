@@ -52,7 +52,7 @@ pub enum Symptom {
     Slow(u64),
     /// It takes exactly so many milliseconds longer to arrive, and its answer to come back.
     Delayed(u64, u64),
-    /// It gets `SlowDown` or 409.
+    /// It gets `SlowDown`.
     Busy,
     /// It cannot be sent.
     Refused,
@@ -347,6 +347,10 @@ impl Backend for Remote {
             if world.throttled_log.lock().as_ref().is_some_and(|it| owned.starts_with(&it.prefix()))
             {
                 return Err(StoreError::Busy);
+            }
+            if world.contended_log.lock().as_ref().is_some_and(|it| owned.starts_with(&it.prefix()))
+            {
+                return Err(StoreError::Conflict);
             }
             let etag = at_once(world.store.put(&owned, body, condition))?;
             world.links.lock().note_arrival(writer, body_bytes, world.now());

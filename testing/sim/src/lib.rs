@@ -131,6 +131,7 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
         timeout_s: None,
         // This draws nothing, so that a seed has the same faults whatever the ride-outs are.
         ride_out: Duration::from_secs(RIDE_OUTS_S[seed as usize % RIDE_OUTS_S.len()]),
+        has_ride_out_flag: false,
         paused_guests: [0, 1, 2, 1000, 1000, 1000, 1000][seed as usize % 7],
         flushes_memory: seed % 3 == 2,
         max_format: None,

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use roost_chunks::{Cache, Chunks, MemoryMedium};
 use roost_fence::Fence;
 use roost_fence::fleet::FleetMember;
+use roost_fence::lease::RideOut;
 use roost_gossip::Gossip;
 use roost_node::{Config, Node, Parts, Unsaved};
 use roost_store::{Bucket, Class, MemoryBackend};
@@ -78,6 +79,8 @@ pub struct Setup {
     pub timeout_s: Option<u32>,
     /// The `--ride-out-s` of every host.
     pub ride_out: Duration,
+    /// Whether that flag is given even if it is the default for one zone.
+    pub has_ride_out_flag: bool,
     /// How many paused guests each host has room for.
     pub paused_guests: u64,
     /// Whether flushes save the guests' memory, as they do a Linux guest's.
@@ -125,6 +128,7 @@ impl Default for Setup {
             hiccup_percent: 1,
             timeout_s: None,
             ride_out: roost_types::tuning::DEFAULT_RIDE_OUT,
+            has_ride_out_flag: false,
             paused_guests: 1000,
             flushes_memory: false,
             max_format: None,
@@ -146,6 +150,14 @@ pub struct Outcome {
     pub simulated: Duration,
     /// How often things of note happened.
     pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl Setup {
+    pub(crate) fn ride_outs(&self) -> RideOut {
+        let is_given =
+            self.has_ride_out_flag || self.ride_out != roost_types::tuning::DEFAULT_RIDE_OUT;
+        RideOut::new(is_given.then_some(self.ride_out), self.zones > 0)
+    }
 }
 
 /// One process of a host.
@@ -209,6 +221,8 @@ pub struct Shared {
     pub swallowed_log: Mutex<Option<LogName>>,
     /// Every write to this log gets `SlowDown`. This excuses nothing.
     pub throttled_log: Mutex<Option<LogName>>,
+    /// Every write to this log gets 409, as if it raced with another. This excuses nothing.
+    pub contended_log: Mutex<Option<LogName>>,
     /// The newest format that the hosts which start from now on read.
     pub max_format: Mutex<Option<FleetFormat>>,
     pub(crate) links: Mutex<Links>,
@@ -294,6 +308,7 @@ impl World {
             is_store_full: Mutex::default(),
             swallowed_log: Mutex::default(),
             throttled_log: Mutex::default(),
+            contended_log: Mutex::default(),
             links: Mutex::default(),
             bucket_faults: Mutex::default(),
             network_faults: Mutex::default(),
@@ -445,7 +460,7 @@ impl World {
             cached: Mutex::default(),
         });
         let starts_at_once = if self.setup.hardware.is_some() { 2 * SERVING_THREADS } else { 8 };
-        let Setup { slots, ride_out, .. } = self.setup;
+        let (slots, ride_out) = (self.setup.slots, self.setup.ride_outs());
         let config = Config {
             host: name.clone(),
             build: "simulated",

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use roost_chunks::Chunks;
 use roost_driver::{Driver, Guest};
@@ -49,7 +48,7 @@ pub struct Config {
     /// The most memory that its paused guests may keep.
     pub paused_bytes: u64,
     /// For how long it goes on answering while the bucket is away.
-    pub ride_out: Duration,
+    pub ride_out: roost_fence::lease::RideOut,
     /// With more orphans than this in the fleet, it claims only those that need an owner.
     pub max_sleepers_claimed: usize,
 }

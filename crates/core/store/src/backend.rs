@@ -148,6 +148,23 @@ pub enum StoreError {
     /// A write may have landed, or may land later.
     #[error("the bucket gave no clear answer: {0}")]
     Unknown(String),
+    /// The write had no effect: it met another on its key. Only a [`Backend`] says this. A
+    /// [`crate::Bucket`] and a peer say [`StoreError::Busy`] instead, so it has no encoding.
+    #[error("another write to the same key was under way")]
+    #[serde(skip)]
+    Conflict,
+}
+
+impl StoreError {
+    /// Whether the store has not answered the call.
+    pub(crate) fn is_silence(&self) -> bool {
+        matches!(self, Self::Unknown(_) | Self::Unreachable(_))
+    }
+
+    /// What a caller is told, to whom a conflict is one more reason to try again.
+    pub(crate) fn for_caller(self) -> Self {
+        if self == Self::Conflict { Self::Busy } else { self }
+    }
 }
 
 /// An object store. Each call is one attempt, with no retry and no timeout of its own.
@@ -195,6 +212,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The same store one folder up, and the name that this prefix has there. None at the top.
     fn parent(&self) -> Option<(Arc<dyn Backend>, String)> {
         None
+    }
+
+    /// Whether the store has been found to take an ETag in `If-Match` only without its quotes.
+    fn wants_bare_etags(&self) -> bool {
+        false
     }
 
     /// The store's own date on its latest answer, in whole seconds, if it gives one.

@@ -9,9 +9,11 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, select_ok};
 use roost_types::{Env, Instant};
 
+use crate::admission::{Admission, Permits};
 use crate::call::Call;
 use crate::clock::Clock;
 use crate::health::{Health, Outage};
+use crate::limiter::Folder;
 use crate::meters::{Meters, Operation};
 use crate::queue_ahead::QueueAhead;
 use crate::relay::{Relay, Routed, Routes, Traffic};
@@ -22,13 +24,13 @@ use crate::tuning::{
 };
 use crate::{
     Backend, Class, Condition, ETag, Limiter, Listed, MAX_PAGE_OBJECTS, Object, Page, Part,
-    PartialBody, Permit, Progress, StoreError, Work,
+    PartialBody, Progress, StoreError, Work,
 };
 
 /// A host's client for the bucket. Clones share one limiter, and any call may be dropped.
 ///
 /// Reads, lists, deletes and uploads with no condition are retried for a bounded time. Any other
-/// write is retried only after [`StoreError::Busy`], so a refusal is never caused by an earlier
+/// write is retried only after [`StoreError::Busy`] or a conflict, so a refusal is never caused by an earlier
 /// attempt of the same call.
 #[derive(Clone)]
 pub struct Bucket {
@@ -39,7 +41,7 @@ pub struct Bucket {
     pub(crate) direct_for_leases: Arc<dyn Backend>,
     pub(crate) routes: Arc<Routes>,
     limiter: Limiter,
-    meters: Arc<Meters>,
+    pub(crate) meters: Arc<Meters>,
     outage: Arc<Outage>,
     clock: Arc<Clock>,
     health: Arc<Health>,
@@ -157,7 +159,7 @@ impl Bucket {
             self.note_date(sent);
             Ok(())
         };
-        let call = Call::new(Operation::Get, Class::Waiting, 0);
+        let call = Call::new(Operation::Get, key, Class::Waiting, 0);
         self.call_with_retries(call, || Box::pin(attempt())).await
     }
 
@@ -169,8 +171,8 @@ impl Bucket {
     /// Reads part of an object.
     pub async fn get(&self, key: &str, part: Part, class: Class) -> Result<Object, StoreError> {
         let progress = Progress::default();
-        let call = Call::new(Operation::Get, class, part.size_bytes()).counted_in(&progress);
-        let (_permit, backend) = (self.admit_transfer(call).await, self.backend(call));
+        let call = Call::new(Operation::Get, key, class, part.size_bytes()).counted_in(&progress);
+        let backend = self.backend(call);
         let object = self.call_with_retries(call, || backend.get(key, part.clone())).await?;
         self.meters.of(Operation::Get, class).bytes.increment(object.bytes.len() as u64);
         Ok(object)
@@ -190,7 +192,7 @@ impl Bucket {
     ) -> Result<Bytes, StoreError> {
         let size_bytes = range.end.saturating_sub(range.start);
         let call =
-            Call { received: Some(received), ..Call::new(Operation::Get, class, size_bytes) };
+            Call { received: Some(received), ..Call::new(Operation::Get, key, class, size_bytes) };
         let rest = || match range.start + received.bytes()..range.end {
             rest if rest.is_empty() => Box::pin(async { Ok(()) }),
             rest => self.backend.stream(key, rest, received),
@@ -210,9 +212,9 @@ impl Bucket {
     ) -> Result<ETag, StoreError> {
         let size_bytes = body.iter().map(|piece| piece.len() as u64).sum();
         let progress = Progress::default();
-        let mut call = Call::new(Operation::Put, class, size_bytes).counted_in(&progress);
+        let mut call = Call::new(Operation::Put, key, class, size_bytes).counted_in(&progress);
         call.is_repeatable = call.is_transfer() && condition == Condition::None;
-        let (_permit, backend) = (self.admit_transfer(call).await, self.backend(call));
+        let backend = self.backend(call);
         let attempt = || backend.put(key, body.clone(), condition.clone());
         let etag = self.call_with_retries(call, attempt).await?;
         self.meters.of(Operation::Put, class).bytes.increment(size_bytes);
@@ -229,7 +231,8 @@ impl Bucket {
         class: Class,
     ) -> Result<ETag, StoreError> {
         let size_bytes: usize = body.iter().map(Bytes::len).sum();
-        if size_bytes > MAX_HEDGED_WRITE_BYTES || self.limiter.is_throttled() {
+        let is_throttled = self.limiter.is_throttled(Folder::of(Operation::Put, key));
+        if size_bytes > MAX_HEDGED_WRITE_BYTES || is_throttled {
             return self.put(key, body, condition, class).await;
         }
         let copies = [(); 2].map(|()| {
@@ -263,7 +266,7 @@ impl Bucket {
         class: Class,
     ) -> Result<(Page, Instant), StoreError> {
         let progress = Progress::default();
-        let call = Call::new(Operation::List, class, 0).counted_in(&progress);
+        let call = Call::new(Operation::List, prefix, class, 0).counted_in(&progress);
         let backend = &self.backend(call);
         let attempt = || -> Attempt<'_, _> {
             Box::pin(async move {
@@ -313,24 +316,11 @@ impl Bucket {
     /// Deletes objects. A missing key is fine. After an error of any kind some may be gone, and an
     /// attempt that timed out may land even after this has succeeded.
     pub async fn delete(&self, keys: &[String], class: Class) -> Result<(), StoreError> {
-        let call = Call::new(Operation::Delete, class, 0);
+        let call = Call::new(Operation::Delete, "", class, 0);
         for batch in keys.chunks(MAX_PAGE_OBJECTS) {
             self.call_with_retries(call, || self.backend.delete(batch)).await?;
         }
         Ok(())
-    }
-
-    /// Waits until the link has room for a call, if it is one that takes much.
-    async fn admit_transfer(&self, call: Call<'_>) -> Option<Permit> {
-        let work = call.work()?;
-        let permit = self.limiter.admit_eventually(work, call.class, call.size_bytes).await;
-        // This one was made before the link proved narrow, and will hold up the lease. So the link
-        // is left free for a renewal first.
-        let is_too_large = |max_bytes| call.size_bytes > 2 * max_bytes;
-        if work == Work::Upload && self.limiter.max_upload_bytes().is_some_and(is_too_large) {
-            self.env.sleep(SLOW_CALL).await;
-        }
-        Some(permit)
     }
 
     /// Makes attempts, each with a permit, until one is final or the call's deadline passes.
@@ -340,24 +330,18 @@ impl Bucket {
         attempt: impl Fn() -> Attempt<'a, T>,
     ) -> Result<T, StoreError> {
         if call.class == Class::Lease {
-            return self.call_for_lease(call.operation, attempt()).await;
+            return self.call_for_lease(call, attempt()).await.map_err(StoreError::for_caller);
         }
-        let meter = self.meters.of(call.operation, call.class);
-        let mut deadline = self.env.now() + call.max_wait();
-        let priority = self.limiter.next_priority(call.queueing_class());
-        let mut failures = 0;
+        let mut admission = Admission::new(self, call);
+        let (mut failures, mut refusals) = (0, 0);
         // Once a write may have landed, no later attempt can say that the call had no effect.
         let mut doubt: Option<StoreError> = None;
         loop {
-            let queued = self.env.now();
-            let admitted = self.env.timeout_at(deadline, self.limiter.admit_call(priority)).await;
-            let sent = self.env.now();
-            meter.queued_us.increment((sent - queued).as_micros() as u64);
-            let Ok(Ok(permit)) = admitted else {
-                meter.shed.increment(1);
+            let Some(permits) = admission.admit(self, call).await else {
                 return Err(doubt.unwrap_or(StoreError::Busy));
             };
-            let outcome = self.run_attempt(permit, call, failures, attempt()).await;
+            let sent = self.env.now();
+            let outcome = self.run_attempt(permits, call, failures, attempt()).await;
             self.record(call, outcome.as_ref().err(), sent, self.env.now());
             if let (Operation::Put, Err(error @ StoreError::Unknown(_))) =
                 (call.operation, &outcome)
@@ -367,11 +351,16 @@ impl Bucket {
                     self.await_any_answer(sent + call.timeout(0, 0)).await;
                 }
             }
-            let give_up =
-                |outcome: Result<T, _>| outcome.map_err(|error| doubt.clone().unwrap_or(error));
+            let give_up = |outcome: Result<T, StoreError>| {
+                outcome.map_err(|error| doubt.clone().unwrap_or(error.for_caller()))
+            };
             let pause = match &outcome {
                 Ok(_) | Err(StoreError::NotFound | StoreError::Refused) => return outcome,
-                Err(StoreError::Busy) => RETRY_BACKOFF / 10,
+                Err(StoreError::Busy | StoreError::Conflict) => {
+                    admission.leave_link();
+                    refusals += 1;
+                    RETRY_BACKOFF / 10 * (1 << (refusals - 1).min(6))
+                }
                 Err(error @ (StoreError::Unreachable(_) | StoreError::Unknown(_))) => {
                     tracing::debug!(?call.operation, ?call.class, %error, "a bucket call failed");
                     failures += 1;
@@ -380,13 +369,13 @@ impl Bucket {
                     }
                     // One attempt at a transfer may take longer than any call may wait.
                     if call.work().is_some() {
-                        deadline = self.env.now() + call.max_wait();
+                        admission.deadline = self.env.now() + call.max_wait();
                     }
                     RETRY_BACKOFF * failures
                 }
             };
             let retry_at = self.env.now() + self.env.jitter(pause);
-            if retry_at >= deadline {
+            if retry_at >= admission.deadline {
                 return give_up(outcome);
             }
             self.env.sleep_until(retry_at).await;
@@ -408,7 +397,7 @@ impl Bucket {
     /// on a slow link there is no other. A caller that cannot wait makes another call meanwhile.
     async fn call_for_lease<T>(
         &self,
-        operation: Operation,
+        Call { operation, folder, .. }: Call<'_>,
         mut attempt: Attempt<'_, T>,
     ) -> Result<T, StoreError> {
         let late = |limit| Err(StoreError::Unknown(format!("timed out after {limit:?}")));
@@ -419,10 +408,11 @@ impl Bucket {
         let (bucket, error, now) = (self.clone(), outcome.as_ref().err().cloned(), self.env.now());
         self.learn_from_lease(operation, outcome.is_ok(), sent, SLOW_CALL);
         if error == Some(StoreError::Busy) {
-            self.limiter.record_throttling(sent);
+            self.limiter.record_throttling(folder, sent);
         }
         self.env.spawn(async move {
-            bucket.record(Call::new(operation, Class::Lease, 0), error.as_ref(), sent, now);
+            let call = Call { folder, ..Call::new(operation, "", Class::Lease, 0) };
+            bucket.record(call, error.as_ref(), sent, now);
         });
         if !is_late {
             return outcome;
@@ -459,19 +449,19 @@ impl Bucket {
         if call.class == Class::Lease {
             self.outage.record(error);
         }
-        let is_silence = matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_)));
+        let is_silence = error.is_some_and(StoreError::is_silence);
         if (call.operation, call.class) == (Operation::Put, Class::Lease) {
             self.limiter.record_renewal(sent, now, !is_silence);
         }
         if call.is_upload() && matches!(error, None | Some(StoreError::Refused)) {
             self.queue_ahead.record(sent, now);
         }
-        self.limiter.record_answer(!is_silence);
+        self.limiter.record_outcome(call.folder, sent, error);
         match (call.operation, error) {
             (Operation::Put, None) if call.class == Class::Lease => {
                 self.limiter.record_latency(true, now - sent);
             }
-            // Streamed and large reads are left out of the baseline. They are what overloads a
+            // Streamed and large reads are left out of the distance. They are what overloads a
             // bucket, and may have done so ever since this host started.
             (Operation::Get, None) if call.received.is_none() && call.work().is_none() => {
                 self.limiter.record_latency(false, now - sent);
@@ -485,7 +475,7 @@ impl Bucket {
     /// Runs one attempt until it ends or times out. A slow attempt gives its permit back early.
     async fn run_attempt<T>(
         &self,
-        permit: Permit,
+        permits: Permits,
         call: Call<'_>,
         failures: u32,
         mut attempt: Attempt<'_, T>,
@@ -496,10 +486,10 @@ impl Bucket {
         let doublings = if call.is_transfer() { allowances.doublings(call.size_bytes) } else { 0 };
         let (sent, timeout) = (self.env.now(), call.timeout(failures, doublings).max(least));
         let outage_ended = self.outage.ended();
-        let (mut permit, progress_bytes) = (Some(permit), call.progress_bytes());
+        let (mut permits, progress_bytes) = (Some(permits), call.progress_bytes());
         let mut outcome = self.env.timeout_at(sent + SLOW_CALL.min(timeout), &mut attempt).await;
         if outcome.is_err() {
-            permit.take();
+            permits.take();
             // A call that is still unanswered when an outage ends is lost, not slow, unless it is
             // large. Then it loses only the time that the outage has added to its timeout.
             let is_lost = async {
@@ -525,7 +515,7 @@ impl Bucket {
         }
         // This comes before the permit is dropped, or the next call would start at the old rate.
         if matches!(outcome, Ok(Err(StoreError::Busy))) {
-            self.limiter.record_throttling(sent);
+            self.limiter.record_throttling(call.folder, sent);
         }
         outcome.unwrap_or_else(|_| Err(StoreError::Unknown(format!("timed out after {timeout:?}"))))
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::limiter::Folder;
 use crate::meters::Operation;
 use crate::timeouts::usual_allowance;
 use crate::tuning::{
@@ -12,6 +13,7 @@ use crate::{Class, PartialBody, Progress, Work};
 #[derive(Clone, Copy)]
 pub(crate) struct Call<'a> {
     pub operation: Operation,
+    pub folder: Folder,
     pub class: Class,
     /// How much it will move, if that is known.
     pub size_bytes: u64,
@@ -24,9 +26,9 @@ pub(crate) struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    pub fn new(operation: Operation, class: Class, size_bytes: u64) -> Self {
-        let is_repeatable = operation != Operation::Put;
-        Self { operation, class, size_bytes, received: None, progress: None, is_repeatable }
+    pub fn new(operation: Operation, key: &str, class: Class, size_bytes: u64) -> Self {
+        let (folder, is_repeatable) = (Folder::of(operation, key), operation != Operation::Put);
+        Self { operation, folder, class, size_bytes, received: None, progress: None, is_repeatable }
     }
 
     pub fn counted_in(self, progress: &'a Progress) -> Self {

@@ -39,6 +39,7 @@ impl Bucket {
     pub async fn test_conditions(&self) -> Result<(), ConditionsError> {
         let mut rounds = 0;
         loop {
+            let wanted_bare_etags = self.backend.wants_bare_etags();
             let prefix = format!("selftest/{:016x}/", self.env.random());
             let keys = ["create", "swap", "gone/0", "log/0", "log/1", "log/2"];
             let keys = keys.map(|it| prefix.clone() + it);
@@ -59,6 +60,8 @@ impl Bucket {
             match verdict.and(cleaned.map_err(Unavailable)) {
                 // A write with no clear answer spoils a round, so the next uses fresh keys.
                 Err(Unavailable(StoreError::Unknown(_))) if rounds < MAX_FAILURES => {}
+                // That round's conditions were not in the form that the host will send.
+                Ok(()) if self.backend.wants_bare_etags() != wanted_bare_etags => {}
                 verdict => return verdict,
             }
         }

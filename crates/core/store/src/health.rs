@@ -47,7 +47,7 @@ impl Health {
                 }
             }
             // A store may check a write's condition before it finds that it has no room.
-            Some(StoreError::Busy | StoreError::Refused) => {}
+            Some(StoreError::Busy | StoreError::Refused | StoreError::Conflict) => {}
             // A full store may take small writes between the large ones that it fails. So a success
             // counts as a recovery only when nothing has failed for a while.
             None | Some(StoreError::NotFound) => {
@@ -72,7 +72,7 @@ pub(crate) struct Outage {
 impl Outage {
     /// Records how a lease call ended. One without an answer is a mishap, and more are an outage.
     pub fn record(&self, error: Option<&StoreError>) {
-        if matches!(error, Some(StoreError::Unknown(_) | StoreError::Unreachable(_))) {
+        if error.is_some_and(StoreError::is_silence) {
             self.unanswered.fetch_add(1, Relaxed);
         } else if self.unanswered.swap(0, Relaxed) > 1 {
             self.end();

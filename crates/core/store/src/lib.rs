@@ -4,6 +4,7 @@
 //! passes every call through the host's [`Limiter`], times attempts out, and retries those that are
 //! safe to retry.
 
+mod admission;
 mod backend;
 mod bucket;
 mod call;

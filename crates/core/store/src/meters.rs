@@ -17,7 +17,8 @@ pub(crate) enum Operation {
 
 const OPERATIONS: [&str; 4] = ["get", "put", "list", "delete"];
 const CLASSES: [&str; 6] = ["lease", "waiting", "flush", "create", "suspend", "background"];
-const OUTCOMES: [&str; 6] = ["ok", "not_found", "refused", "busy", "unreachable", "unknown"];
+const OUTCOMES: [&str; 7] =
+    ["ok", "not_found", "refused", "busy", "unreachable", "unknown", "conflict"];
 
 /// Each series is registered at its first use, because most of them are never used.
 #[derive(Default)]
@@ -62,6 +63,7 @@ impl Meter {
             Some(StoreError::Busy) => 3,
             Some(StoreError::Unreachable(_)) => 4,
             Some(StoreError::Unknown(_)) => 5,
+            Some(StoreError::Conflict) => 6,
         };
         let calls = self.calls[outcome].get_or_init(|| {
             let labels = [self.labels[0], self.labels[1], ("outcome", OUTCOMES[outcome])];

@@ -5,14 +5,15 @@ mod addresses;
 mod answers;
 mod checksums;
 mod counted;
+mod etags;
 mod keys;
 mod signing;
 mod transport;
 
 use std::error::Error;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,9 +21,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{
-    GetOptions, GetRange, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
-};
+use object_store::{GetOptions, GetRange, ObjectStore, PutMode, PutOptions, RetryConfig};
 
 pub use self::addresses::is_address_of;
 use self::checksums::Upload;
@@ -49,6 +48,8 @@ pub struct S3Backend {
     page_objects: usize,
     /// Set if the store has been sent a spoilt upload, and has not refused it.
     checks_uploads_itself: Arc<AtomicBool>,
+    /// Set by the first `If-Match` that the store takes.
+    etag_form: Arc<OnceLock<etags::Form>>,
 }
 
 /// The bucket's address or credentials are wrong on their face.
@@ -153,8 +154,16 @@ impl S3Backend {
             .build()
             .map_err(|error| ConnectError::Settings(error.to_string()))?;
         let (extensions, page_objects) = (http::Extensions::new(), MAX_PAGE_OBJECTS);
-        let checks_uploads_itself = Arc::default();
-        Ok(Self { store, prefix, last_date, extensions, page_objects, checks_uploads_itself })
+        let (checks_uploads_itself, etag_form) = Default::default();
+        Ok(Self {
+            store,
+            prefix,
+            last_date,
+            extensions,
+            page_objects,
+            checks_uploads_itself,
+            etag_form,
+        })
     }
 
     /// The same client and connections, but a page of a listing has at most so many `objects`.
@@ -163,13 +172,15 @@ impl S3Backend {
     }
 
     async fn upload(&self, key: &str, upload: Upload, when: Condition) -> Result<ETag, StoreError> {
-        let mode = match when {
-            Condition::None => PutMode::Overwrite,
-            Condition::Absent => PutMode::Create,
-            Condition::Matches(ETag(tag)) => {
-                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
-            }
-        };
+        match when {
+            Condition::None => self.send(key, upload, PutMode::Overwrite).await,
+            Condition::Absent => self.send(key, upload, PutMode::Create).await,
+            Condition::Matches(etag) => self.replace(key, upload, etag).await,
+        }
+    }
+
+    #[roost_types::boxed]
+    async fn send(&self, key: &str, upload: Upload, mode: PutMode) -> Result<ETag, StoreError> {
         let payload = upload.pieces.iter().filter(|piece| !piece.is_empty()).cloned().collect();
         let mut options = PutOptions { extensions: self.extensions.clone(), ..mode.into() };
         options.extensions.insert(upload);
@@ -404,6 +415,10 @@ impl Backend for S3Backend {
         let path = self.prefix.strip_suffix('/')?;
         let (prefix, folder) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
         Some((Arc::new(Self { prefix: prefix.into(), ..self.clone() }), folder.into()))
+    }
+
+    fn wants_bare_etags(&self) -> bool {
+        self.etag_form.get() == Some(&etags::Form::Bare)
     }
 
     fn last_date_unix_ms(&self) -> Option<u64> {

@@ -22,10 +22,11 @@ pub const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 /// then given only [`READ_TIMEOUT`].
 pub const MIN_PROGRESS_BYTES: u64 = 16 << 10;
 /// How many times something may fail before the store is taken to be at fault: a call gives up, the
-/// start-up test gives up, and the operator is warned. A request to slow down is not a failure.
+/// start-up test gives up, and the operator is warned. A request to slow down is not a failure, but
+/// a rate falls once there have been more of those than this, beyond [`TOLERATED_REFUSALS`].
 pub const MAX_FAILURES: u32 = 3;
-/// The pause before a retry, for each failure so far. After a request to slow down the pause is a
-/// tenth of this, because the rate limit then decides when the retry goes.
+/// The pause before a retry, for each failure so far. After a request to slow down or a conflict,
+/// the pause begins at a tenth of this, and doubles up to six times.
 pub const RETRY_BACKOFF: Duration = Duration::from_millis(50);
 /// How long a call or a unit of work may queue and be retried while a request waits for it.
 pub const MAX_REQUEST_WAIT: Duration = fraction(PROMISED_WAIT, 4, 5);
@@ -44,10 +45,9 @@ const _: () = assert!(is_shorter(MAX_REQUEST_WAIT, REQUEST_DEADLINE));
 pub const DIRECT_WRITE_IS_LATE: Duration = fraction(SLOW_CALL, 19, 20);
 /// Writes that take longer than this could not keep a lease live by themselves.
 pub const DIRECT_WRITE_IS_USELESS: Duration = fraction(LEASE_TERM, 7, 5);
-/// All calls go through a peer once only peers have got renewals through for this long.
+/// All calls go through a peer once only peers have got renewals through for this long. They go
+/// directly again once no peer has for a term.
 pub const DIVERT_AFTER: Duration = fraction(SLOW_CALL, 4, 5);
-/// They go directly again if no peer has got one through for this long.
-pub const RELAYING_LASTS: Duration = LEASE_TERM;
 /// A streamed read goes through a peer in pieces of this size.
 pub const RELAYED_PIECE_BYTES: u64 = 1 << 20;
 
@@ -79,15 +79,18 @@ pub const WAITING_PER_BACKGROUND: u64 = 32;
 
 // The limits on calls.
 
-/// The most calls in flight in one priority class. Flushes and suspends get a quarter of this, and each
-/// class may queue 8 times its own number or more.
+/// The most calls in flight in one priority class. Flushes and suspends get a quarter of this, and
+/// requests get twice as many of a distant bucket. Each class may queue 8 times its own number or more.
 pub const MAX_CALLS_IN_FLIGHT: usize = 256;
-/// The multiplicative decrease: what a request to slow down leaves of the rate.
-pub const RATE_DECREASE: f64 = 0.7;
+/// The requests to slow down, for each call that the store takes, which lower no rate.
+pub const TOLERATED_REFUSALS: f64 = 0.2;
+/// What a decrease leaves of a rate is the share of calls that were taken, but within these bounds. To
+/// leave more would leave the store no room for a renewal.
+pub const RATE_KEPT: (f64, f64) = (0.5, 0.7);
 /// The rate limit is never cut below this many calls a second.
 pub const MIN_CALLS_PER_S: f64 = 2.0;
-/// A host's first decrease starts from at least this many calls a second, so that one stray refusal
-/// does not stall the next wake of a host that was idle.
+/// A first decrease starts from at least this many calls a second, so that a few stray refusals
+/// do not stall the next wake of a host that was idle.
 pub const INITIAL_CALLS_PER_S: f64 = 200.0;
 /// The time constant of the moving average of the host's own rate of calls.
 pub const RATE_AVERAGE_S: f64 = 0.25;
@@ -149,8 +152,6 @@ pub const MAX_CREATE_WAIT: Duration = fraction(MAX_REQUEST_WAIT, 1, 2);
 pub const MIN_ADMITTED: usize = 2;
 /// The time constant of the moving average of throughput, from which a wait is foretold.
 pub const THROUGHPUT_AVERAGE: Duration = fraction(MAX_REQUEST_WAIT, 1, 4);
-/// A link is full once uploads have queued for it for this long. A shorter queue is only a burst.
-pub const LINK_IS_FULL_AFTER: Duration = SLOW_CALL;
 /// For this long after work has been shed, the host starts nothing that can be left out or put off.
 pub const OVERLOAD_LASTS: Duration = fraction(MAX_REQUEST_WAIT, 1, 2);
 /// A limit returns to its initial value after this long without work.
@@ -176,9 +177,10 @@ pub const UNTRIED_LINK_BYTES: u64 = 4 << 20;
 pub const NARROW_LINK_OBJECT_BYTES: u64 = TRANSFERS.min;
 /// A link is no longer narrow once it carries this much within its target.
 pub const WIDE_LINK_BYTES: u64 = 8 << 20;
-/// For how long a link that has been seen to be narrow is taken to stay so.
-pub const NARROW_LINK_LASTS: Duration = Duration::from_secs(300);
-/// The same for one that has been seen to be quick. To be wrong about that may cost the lease.
+/// For how long a link that has been seen to be narrow, or to end at a queue, is taken to stay so.
+pub const WORSE_LINK_LASTS: Duration = Duration::from_secs(300);
+/// The same for one that has been seen to be quick, where to be wrong may cost the lease. So a link is
+/// full once uploads have queued for it for this long.
 pub const QUICK_LINK_LASTS: Duration = SLOW_CALL;
 
 // The fixed limits on speculative work.

@@ -7,6 +7,9 @@ use std::time::Duration;
 pub const LEASE_TERM: Duration = Duration::from_millis(2500);
 /// For how long a host answers while the bucket is away, unless `--ride-out-s` says otherwise.
 pub const DEFAULT_RIDE_OUT: Duration = Duration::from_secs(6);
+/// The same for a host that has a witness in another zone. It covers an outage of 30 s. A longer one
+/// would need more frequent flushes: see `journal/decisions/default-ride-out.md`.
+pub const ZONED_RIDE_OUT: Duration = Duration::from_secs(35);
 /// The most that `--ride-out-s` may say. Any longer, and root disks would grow too old meanwhile.
 pub const MAX_RIDE_OUT: Duration = Duration::from_secs(55);
 /// Clients are promised that a request reaches its guest within this time of arriving, or never.

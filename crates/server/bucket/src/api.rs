@@ -143,8 +143,14 @@ impl Api {
     ) -> S3Result<Option<ETag>> {
         self.admit(&self.shaping.prefix_writes, &key)?;
         self.stats.puts.add(1);
+        let is_conditional = !matches!(condition, Condition::None);
+        let Some(writing) = self.shaping.begin_write(&key, is_conditional) else {
+            self.stats.refused_conditions.add(1);
+            return Err(s3_error!(ConditionalRequestConflict, "Another write met this one."));
+        };
         let api = self.clone();
         self.change(async move {
+            let _writing = writing;
             let Received { content, etag, memory: _held, .. } = body;
             let outcome = api.objects.put(&key, content, etag.clone(), attributes, condition).await;
             if matches!(outcome, Err(WriteError::Refused | WriteError::Missing)) {

@@ -64,6 +64,12 @@ pub struct Args {
     /// prefix is 5500
     #[arg(long, env = "ROOST_MAX_PREFIX_READS", value_name = "N")]
     pub max_prefix_reads: Option<NonZeroU32>,
+    /// Count all folders together against those two limits, as S3 does until it has split a new bucket
+    #[arg(long, env = "ROOST_ONE_PARTITION")]
+    pub one_partition: bool,
+    /// Answer 409 to a conditional write while another write to its key is under way, as S3 may
+    #[arg(long, env = "ROOST_CONFLICTS")]
+    pub conflicts: bool,
 }
 
 fn resolve(address: &str) -> std::io::Result<SocketAddr> {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,6 +23,27 @@ pub(crate) struct Shaping {
     pub prefix_writes: PrefixLimit,
     calls: Option<Rate>,
     bytes: Option<Rate>,
+    /// How many writes are under way to each key, if conflicts are wanted.
+    writing: Option<Mutex<HashMap<String, usize>>>,
+}
+
+/// A write that is under way, until this is dropped.
+pub(crate) struct Writing {
+    shaping: Arc<Shaping>,
+    key: Option<String>,
+}
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        let Some((writing, key)) = self.shaping.writing.as_ref().zip(self.key.as_ref()) else {
+            return;
+        };
+        let mut writing = writing.lock();
+        match writing.get_mut(key) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(writing.remove(key)),
+        }
+    }
 }
 
 /// A log-normal delay.
@@ -65,9 +87,10 @@ impl Rate {
 /// A rate of calls for each folder, which is a key up to its last slash.
 ///
 /// S3 draws its partitions where it likes, and only after a load has lasted. This is a store that has
-/// given each folder one, and never splits a folder.
+/// given each folder one and never splits a folder, or else a new one that has a single partition.
 pub(crate) struct PrefixLimit {
     per_s: Option<NonZeroU32>,
+    is_one_partition: bool,
     folders: Mutex<Folders>,
 }
 
@@ -79,8 +102,8 @@ struct Folders {
 }
 
 impl PrefixLimit {
-    fn new(per_s: Option<NonZeroU32>) -> Self {
-        Self { per_s, folders: Mutex::default() }
+    fn new(per_s: Option<NonZeroU32>, is_one_partition: bool) -> Self {
+        Self { per_s, is_one_partition, folders: Mutex::default() }
     }
 
     /// Whether one more call on `key` is within the limit of its folder.
@@ -91,7 +114,10 @@ impl PrefixLimit {
             rates.retain(|_, rate| !rate.is_full());
             *in_use = rates.len();
         }
-        let folder = key.rsplit_once('/').map_or("", |(folder, _)| folder);
+        let folder = key
+            .rsplit_once('/')
+            .filter(|_| !self.is_one_partition)
+            .map_or("", |(folder, _)| folder);
         let new = || Rate::new(per_s.get().into(), CALL_BURST);
         rates.entry(folder.into()).or_insert_with(new).spend(1.0, false).is_zero()
     }
@@ -104,11 +130,24 @@ impl Shaping {
         Self {
             reads: delay(args.get_ms),
             writes: delay(args.put_ms),
-            prefix_reads: PrefixLimit::new(args.max_prefix_reads),
-            prefix_writes: PrefixLimit::new(args.max_prefix_writes),
+            prefix_reads: PrefixLimit::new(args.max_prefix_reads, args.one_partition),
+            prefix_writes: PrefixLimit::new(args.max_prefix_writes, args.one_partition),
             calls: args.max_rps.map(|rps| Rate::new(rps.get().into(), CALL_BURST)),
             bytes: args.max_mib_s.map(|max| Rate::new(f64::from(max.get()) * mib, BYTE_BURST)),
+            writing: args.conflicts.then(Mutex::default),
         }
+    }
+
+    /// Begins a write to `key`. None if it `is_conditional`, and is in conflict with another.
+    pub fn begin_write(self: &Arc<Self>, key: &str, is_conditional: bool) -> Option<Writing> {
+        if let Some(writing) = &self.writing {
+            let mut writing = writing.lock();
+            if is_conditional && writing.contains_key(key) {
+                return None;
+            }
+            *writing.entry(key.into()).or_default() += 1;
+        }
+        Some(Writing { shaping: self.clone(), key: self.writing.as_ref().map(|_| key.into()) })
     }
 
     /// Whether one more call is within the limit.
@@ -163,6 +202,8 @@ mod tests {
             max_mib_s: NonZeroU32::new(max_mib_s),
             max_prefix_writes: None,
             max_prefix_reads: None,
+            one_partition: false,
+            conflicts: false,
         })
     }
 
@@ -194,7 +235,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_folder_has_its_own_rate_and_only_idle_ones_are_forgotten() {
-        let limit = PrefixLimit::new(NonZeroU32::new(100));
+        let limit = PrefixLimit::new(NonZeroU32::new(100), false);
         let admitted = |at: &str| (0..1000).filter(|n| limit.admits(&format!("{at}{n}"))).count();
         assert_eq!(["a/", "a/b/", "a/b", "", "c"].map(admitted), [100, 100, 0, 100, 0]);
         for round in 0..50 {
@@ -203,6 +244,12 @@ mod tests {
             assert_eq!(admitted("a/"), 10);
         }
         assert!(limit.folders.lock().rates.len() <= 2 * MIN_FOLDERS_KEPT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_one_partition_all_folders_share_a_rate() {
+        let limit = PrefixLimit::new(NonZeroU32::new(100), true);
+        assert_eq!((0..1000).filter(|n| limit.admits(&format!("{n}/key"))).count(), 100);
     }
 
     #[tokio::test(start_paused = true)]

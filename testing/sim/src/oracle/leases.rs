@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
+use roost_fence::lease::RideOut;
 use roost_fence::lease::{LeaseRecord, LeaseState, TERM};
+use roost_fence::tuning::recorded_ride_out;
 use roost_fence::tuning::{GRANT_OVERDUE, renewal_interval};
 use roost_types::IncarnationId;
 use roost_types::tuning::DEFAULT_RIDE_OUT;
@@ -222,7 +224,14 @@ impl Oracle {
     /// The longest outage through which the lease of `incarnation` is promised to stay live.
     pub fn promised_ride_out(&self, incarnation: IncarnationId) -> Duration {
         let interval = renewal_interval(self.leases[&incarnation].record.ride_out());
-        self.ride_out.saturating_sub(interval)
+        self.asked_ride_out(&self.leases[&incarnation]).saturating_sub(interval)
+    }
+
+    /// Which of its holder's ride-outs the last version of `lease` went by.
+    fn asked_ride_out(&self, lease: &Seen) -> Duration {
+        let RideOut { within_a_zone, across_zones } = self.ride_out;
+        let is_zoned = lease.record.ride_out() == recorded_ride_out(across_zones);
+        if is_zoned { across_zones } else { within_a_zone }
     }
 
     /// How much longer than by default the machines of a killed host may have to wait. That is
@@ -240,8 +249,9 @@ impl Oracle {
                 && !seen.record.witnesses.is_empty()
                 && self.witnesses_of(seen).all(is_gone)
         };
-        let must_wait = self.leases.values().any(|it| is_killed(it) && had_no_witness_left(it));
-        self.ride_out.saturating_sub(DEFAULT_RIDE_OUT) * u32::from(must_wait) * 11 / 10
+        let standing = self.leases.values().filter(|it| is_killed(it) && had_no_witness_left(it));
+        let longest = standing.map(|it| self.asked_ride_out(it)).max().unwrap_or_default();
+        longest.saturating_sub(DEFAULT_RIDE_OUT) * 11 / 10
     }
 
     /// Counts a write that `sender` has sent, if it is an ending or a relayed renewal.

@@ -102,7 +102,7 @@ pub struct Oracle {
     captures: BTreeMap<(Name, Version), epoch_state::Capture>,
     /// Of each host.
     slots: usize,
-    ride_out: Duration,
+    ride_out: roost_fence::lease::RideOut,
     has_relays: bool,
     leases: BTreeMap<IncarnationId, leases::Seen>,
     hindered_lease_calls: BTreeMap<ProcessId, Vec<(Duration, Hindrance)>>,
@@ -146,7 +146,7 @@ impl Oracle {
             memory_made_at: BTreeMap::new(),
             captures: BTreeMap::new(),
             slots: setup.slots as usize,
-            ride_out: setup.ride_out,
+            ride_out: setup.ride_outs(),
             has_relays: setup.has_relays,
             leases: BTreeMap::new(),
             hindered_lease_calls: BTreeMap::new(),

@@ -96,7 +96,7 @@ fn usual_after(requests: &[Request], end: Duration, usual_p99: Duration) -> Dura
     let last = requests.iter().map(|it| it.due).max().unwrap_or_default();
     let is_usual = |after: Duration| {
         let due = requests.iter().filter(|it| (end + after..end + after + CALM).contains(&it.due));
-        let quick = due.clone().filter(|it| it.wait <= 2 * usual_p99);
+        let quick = due.clone().filter(|it| it.wait <= usual_p99.saturating_mul(2));
         100 * quick.count() >= USUAL_PERCENT * due.count()
     };
     let starts = (0..=last.saturating_sub(end + CALM).as_secs()).map(Duration::from_secs);

@@ -38,6 +38,7 @@ mod project_lives;
 mod projects;
 mod reasons;
 mod refusals;
+mod refused_calls;
 mod regressions;
 mod relaying;
 mod resigning;

@@ -72,8 +72,7 @@ fn quick_bucket() -> Setup {
 
 /// P1580.
 #[test]
-#[should_panic(expected = "the failover was late")]
-fn known_bug_a_failover_is_in_time_on_a_bucket_that_has_become_slow() {
+fn a_failover_is_in_time_on_a_bucket_that_has_become_slow() {
     for call_ms in [300, 600, 780] {
         scenario_times(2, quick_bucket(), async |world| {
             let last = failover(world, 120, call_ms, Slow::Lately, Survivors::Rest).await;
@@ -98,8 +97,7 @@ fn the_pace_of_rescues_leaves_time_for_the_calls_to_a_slow_bucket() {
 
 /// P1580.
 #[test]
-#[should_panic(expected = "the failover was late")]
-fn known_bug_a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow() {
+fn a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow() {
     fail_over_beside_other_wakes(Slow::Lately, &[150, 300, 450, 600, 780]);
 }
 

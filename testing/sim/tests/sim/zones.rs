@@ -65,3 +65,53 @@ fn a_zone_that_is_cut_off_hands_its_machines_over_and_is_a_zone_again_afterwards
         assert!(world.hosts().iter().all(|host| zones_seen_by(host) == 6));
     });
 }
+
+#[test]
+fn by_default_a_fleet_in_several_zones_answers_throughout_an_outage_of_30_s() {
+    for (zones, count) in [(2, 2), (3, 6)] {
+        scenario_times(3, Setup { zones, ..hosts(count) }, async |world| {
+            let names = populate(world, "m", 6, 0).await;
+            world.pass_ms(3000).await;
+            let (before, hosts) = (epochs(world, &names), world.hosts());
+            let outage = async {
+                let _outage = world.break_bucket(bucket(None, roost_sim::Symptom::Swallowed));
+                world.executor.within(seconds(30), world.demand_ride_out()).await;
+            };
+            let requests = traffic(world, &hosts[..2], &names, seconds(33));
+            assert!(futures::join!(outage, requests).1.iter().all(Result::is_ok));
+            assert_eq!((leases_given_up(world), epochs(world, &names)), (0, before));
+        });
+    }
+}
+
+/// Kills every host, and requires that a new one serves a machine within `limit`.
+async fn replace_the_whole_fleet(world: &World, limit: std::time::Duration) {
+    let name = &populate(world, "m", 1, 200).await[0];
+    world.pass_ms(4000).await;
+    world.hosts().iter().for_each(|host| _ = world.kill(host));
+    let (lost_at, _successor) = (world.now(), world.add_host());
+    world.gather().await;
+    while count(world, name).await.is_err() && world.now() - lost_at < limit {
+        world.pass_ms(100).await;
+    }
+    assert!(world.now() - lost_at < limit, "it took {:?}", world.now() - lost_at);
+}
+
+#[test]
+fn by_default_a_lost_fleet_is_replaced_in_10_s_or_in_40_s_if_it_was_in_several_zones() {
+    for (zones, limit_s) in [(0, 10), (1, 10), (3, 40)] {
+        scenario_times(3, Setup { zones, ..hosts(6) }, async |world| {
+            replace_the_whole_fleet(world, seconds(limit_s)).await;
+        });
+    }
+}
+
+#[test]
+fn the_last_zone_that_is_left_has_the_short_ride_out_again() {
+    scenario_times(3, Setup { zones: 2, ..hosts(6) }, async |world| {
+        world.pass_ms(4000).await;
+        first_zone(world).0.iter().for_each(|host| _ = world.kill(host));
+        world.pass_ms(10_000).await;
+        replace_the_whole_fleet(world, seconds(10)).await;
+    });
+}

@@ -10,6 +10,7 @@
 //! | here | the stored record, and the calls to the bucket |
 //! | `key` | where it is kept |
 //! | `holder` | when the holder may answer, and when it must write, with no I/O |
+//! | `ride_out` | for how long it is to answer without the bucket |
 //! | `probes` | since when the bucket has taken the holder's writes, with no I/O |
 //! | `own` | [`Lease`], which runs those two on the liveness thread, and makes the renewals |
 
@@ -17,6 +18,7 @@ mod holder;
 mod key;
 mod own;
 mod probes;
+mod ride_out;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,9 +33,10 @@ use crate::tuning::{CLAIM_ATTEMPTS, MAX_RECORDED_RIDE_OUT};
 use crate::wakes::Wake;
 use crate::{Fence, FenceError, json};
 
-pub use self::holder::{Grant, Heartbeat};
+pub use self::holder::{Candidate, Grant, Heartbeat};
 pub use self::key::{Layout, PREFIX, holder_at};
 pub use self::own::{Lease, Renewals};
+pub use self::ride_out::RideOut;
 pub use roost_types::tuning::LEASE_TERM as TERM;
 
 const VERSION: u8 = 3;
@@ -337,7 +340,7 @@ impl Fence {
         &self,
         host: HostName,
         address: std::net::SocketAddr,
-        ride_out: Duration,
+        ride_out: RideOut,
         check_progress: impl Fn() + Send + 'static,
     ) -> Lease {
         let mut failures = 0;

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_store::Bucket;
-use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
+use roost_types::{Env, Incarnation, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::holder::{Grant, Heartbeat, Holder};
+use super::holder::{Candidate, Grant, Heartbeat, Holder};
 use super::probes::Probes;
-use super::{Group, LeaseVersion};
+use super::{Group, LeaseVersion, RideOut};
 use crate::Fence;
 use crate::tuning::{
     COMMIT_STALL_CHECK_INTERVAL, GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_COMMIT_STALL_CHECKS,
@@ -100,13 +100,15 @@ impl Lease {
         fence: Fence,
         first: LeaseVersion,
         sent: Instant,
-        ride_out: Duration,
+        ride_out: RideOut,
         check_progress: impl Fn() + Send + 'static,
     ) -> Self {
         let (env, incarnation) = (fence.env.clone(), first.record.incarnation.clone());
-        let (now, ride_out) = (env.now(), recorded_ride_out(ride_out));
-        assert!(ride_out <= MAX_RECORDED_RIDE_OUT, "no witness remembers an ending for so long");
-        let holder = Holder::new(incarnation.id, sent, ride_out);
+        let (now, zoned) = (env.now(), recorded_ride_out(ride_out.across_zones));
+        let ride_out = recorded_ride_out(ride_out.within_a_zone);
+        let longest = ride_out.max(zoned);
+        assert!(longest <= MAX_RECORDED_RIDE_OUT, "no witness remembers an ending for so long");
+        let holder = Holder::new(incarnation.id, sent, ride_out).across_zones(zoned);
         let (probes, live_until) = (Probes::new(now), holder.live_until());
         let state = State {
             holder,
@@ -251,7 +253,7 @@ impl Lease {
 
     /// Says which peers should be witnesses, best first. The first few that grant are named.
     /// `has_peers` says whether any other host may be alive, even if it is out of reach.
-    pub fn set_candidates(&self, candidates: Vec<(IncarnationId, SocketAddr)>, has_peers: bool) {
+    pub fn set_candidates(&self, candidates: Vec<Candidate>, has_peers: bool) {
         let lease = self.clone();
         self.0.env.liveness().spawn(async move {
             let holder = &mut lease.0.state.lock().holder;

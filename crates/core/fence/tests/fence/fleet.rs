@@ -40,7 +40,8 @@ async fn join(fence: &Fence, keys: &str) -> Result<FleetMember, FleetError> {
 
 async fn take_lease(fence: &Fence, member: &FleetMember) -> Result<Lease, FleetError> {
     let name = "host".parse().expect("a good name");
-    let acquire = fence.acquire_lease(name, ([127, 0, 0, 1], 1).into(), Duration::ZERO, || ());
+    let ride_out = roost_fence::lease::RideOut::new(Some(Duration::ZERO), false);
+    let acquire = fence.acquire_lease(name, ([127, 0, 0, 1], 1).into(), ride_out, || ());
     tokio::select! {
         biased;
         lease = member.take_lease(acquire) => Ok(lease),

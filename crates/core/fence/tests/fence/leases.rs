@@ -149,7 +149,7 @@ async fn a_host_that_has_deadlocked_stops_renewing_but_not_at_once() {
     let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
     let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
     let deadlock = move || lock.recv().unwrap_or(());
-    let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, deadlock).await;
+    let held = fence.acquire_lease(host, address, Default::default(), deadlock).await;
     held.set_candidates(Vec::new(), false);
     let read = async || fence.read_lease(held.incarnation().id, Class::Lease).await.unwrap();
     let first = read().await;
@@ -190,7 +190,7 @@ async fn a_host_that_is_about_to_count_as_deadlocked_asks_for_no_longer_wait() {
     let env = Env::new(Starved(TokioTimeRuntime::seeded(0))).with_may_starve(true);
     let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
     let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
-    let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, || {}).await;
+    let held = fence.acquire_lease(host, address, Default::default(), || {}).await;
     let mut may_starve = Vec::new();
     for _ in 0..40 {
         sleep(TERM / 10).await;
@@ -206,7 +206,7 @@ async fn the_time_that_a_host_waits_for_a_core_does_not_count_towards_a_deadlock
     let env = Env::new(Starved(TokioTimeRuntime::seeded(0)));
     let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
     let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
-    let held = fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, || {}).await;
+    let held = fence.acquire_lease(host, address, Default::default(), || {}).await;
     let began = Instant::now();
     while held.is_live() && began.elapsed() < Duration::from_secs(60) {
         held.heartbeats_are_due().await;
@@ -243,7 +243,7 @@ async fn a_host_whose_commit_threads_hang_stops_keeping_its_lease_and_an_idle_on
     let acquire = async |env: Env| {
         let fence = Fence::new(env.clone(), Bucket::new(env, Arc::new(MemoryBackend::default())));
         let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
-        fence.acquire_lease(host, address, DEFAULT_RIDE_OUT, || {}).await
+        fence.acquire_lease(host, address, Default::default(), || {}).await
     };
     let hung = acquire(Env::new(CommitsHang(TokioTimeRuntime::seeded(0)))).await;
     let idle = acquire(Env::new(TokioTimeRuntime::seeded(0))).await;

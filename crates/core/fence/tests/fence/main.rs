@@ -22,7 +22,6 @@ use roost_fence::watch::{Verdict, Watches};
 use roost_fence::{Fence, FenceError};
 use roost_store::fake::{self, FakeBackend, Leg, Verb};
 use roost_store::{Backend, Bucket, Class, Condition, MemoryBackend, Part, StoreError};
-use roost_types::tuning::DEFAULT_RIDE_OUT;
 use roost_types::{Env, Epoch, LogName, Position, TokioTimeRuntime};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -155,7 +154,7 @@ impl Host {
             .acquire_lease(
                 host.expect("a name"),
                 address.expect("an address"),
-                DEFAULT_RIDE_OUT,
+                Default::default(),
                 || {},
             )
             .await

@@ -82,7 +82,7 @@ impl Heartbeats {
             let has_peers = !candidates.is_empty() || self.membership.misses_a_peer();
             if (&candidates, has_peers) != (&chosen.0, chosen.1) {
                 chosen = (candidates.clone(), has_peers);
-                relays.set_candidates(candidates.iter().map(|(_, address)| *address).collect());
+                relays.set_candidates(candidates.iter().map(|it| it.address).collect());
                 self.lease.set_candidates(candidates, has_peers);
             }
             env.sleep_coarsely(CHOOSE_WITNESSES_EVERY).await;

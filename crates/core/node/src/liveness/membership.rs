@@ -1,11 +1,10 @@
 //! Who is in the fleet. Gossip answers quickly but may lag; the leases in the bucket are the truth.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_fence::lease::{LeaseListing, LeaseState};
+use roost_fence::lease::{Candidate, LeaseListing, LeaseState};
 use roost_fence::{Fence, FenceError};
 use roost_gossip::{Gossip, Member, Status};
 use roost_store::Class;
@@ -82,9 +81,17 @@ impl Membership {
     }
 
     /// The peers that should witness this host's lease, best first.
-    pub(super) fn candidates_to_witness(&self) -> Vec<(IncarnationId, SocketAddr)> {
+    pub(super) fn candidates_to_witness(&self) -> Vec<Candidate> {
+        let own_zone = self.gossip.member(self.me).and_then(|own| own.zone);
         let ranking = ranking_of(&self.gossip, self.me).into_iter().take(CANDIDATES);
-        ranking.map(|member| (member.incarnation.id, member.incarnation.address)).collect()
+        let candidate = |member: Member| Candidate {
+            id: member.incarnation.id,
+            address: member.incarnation.address,
+            is_in_another_zone: own_zone.is_some()
+                && member.zone.is_some()
+                && member.zone != own_zone,
+        };
+        ranking.map(candidate).collect()
     }
 
     /// The hosts that are to watch the lease of `peer` when it is missed. They are its witnesses if

@@ -19,11 +19,37 @@ pub(super) struct CallScheduler {
     shares: Shares,
     /// How many attempts have gone unanswered since the store last answered one.
     pub unanswered: u32,
+    /// Whether a task is sleeping until the rate limit lets the next call start.
+    pub timer_is_set: bool,
+    /// Whether the bucket is so far away that the targets of work can grow no further.
+    pub is_distant: bool,
 }
 
 impl CallScheduler {
+    /// A scheduler for some of the calls of `whole`.
+    pub fn within(whole: &Self) -> Self {
+        Self { rate: RateLimit::within(&whole.rate), ..Self::default() }
+    }
+
+    fn in_flight(&self) -> usize {
+        self.queues.iter().map(|queue| queue.admitted().count).sum()
+    }
+
+    /// Whether no call is waiting or in flight.
+    pub fn is_empty(&self) -> bool {
+        self.in_flight() == 0 && self.queues.iter().all(Queue::is_empty)
+    }
+
+    /// Records that a call which is still in flight was refused. Returns whether that lowers the rate.
+    pub fn record_refusal(&mut self, sent: Instant, now: Instant) -> bool {
+        self.rate.advance(now);
+        self.rate.record_refusal(sent, self.in_flight().saturating_sub(1))
+    }
+
     fn has_room(&self, class: Class) -> bool {
         let max_in_flight = match class {
+            // Each call to a distant bucket keeps its place for longer.
+            Class::Waiting if self.is_distant => 2 * MAX_CALLS_IN_FLIGHT,
             Class::Lease | Class::Waiting | Class::Create => MAX_CALLS_IN_FLIGHT,
             // Every call that is sent to a frozen store is work for it when it thaws.
             _ if self.unanswered >= MAX_FAILURES => 1,

@@ -9,44 +9,14 @@ use std::time::Duration;
 use roost_types::Instant;
 use tokio::sync::oneshot;
 
+use super::distance::moving_average;
 use super::link::Link;
 use super::queue::{Load, Priority, Queue};
 use super::shares::Shares;
 use crate::tuning::{
-    Bounds, IDLE_RESET, MAX_TARGET_SCALE, MIN_ADMITTED, NOMINAL_LATENCY, QUICK_LINK_LASTS,
-    THROUGHPUT_AVERAGE, UNTRIED_LINK_BYTES, WIDE_LINK_BYTES,
+    Bounds, IDLE_RESET, MIN_ADMITTED, QUICK_LINK_LASTS, THROUGHPUT_AVERAGE, UNTRIED_LINK_BYTES,
+    WIDE_LINK_BYTES,
 };
-
-pub(super) fn moving_average(average: Duration, sample: Duration) -> Duration {
-    (average * 3 + sample) / 4
-}
-
-/// The latency of one kind of small call: lately, and at the best that it has been.
-///
-/// A bucket that has always been slow is distant rather than overloaded, and gets longer targets.
-#[derive(Default)]
-pub(super) struct Baseline {
-    /// The moving average, and the lowest that it has been.
-    latencies: Option<(Duration, Duration)>,
-}
-
-impl Baseline {
-    pub fn record(&mut self, latency: Duration) {
-        let (average, lowest) = self.latencies.unwrap_or((latency, latency));
-        let average = moving_average(average, latency);
-        self.latencies = Some((average, lowest.min(average)));
-    }
-
-    pub fn average(&self) -> Duration {
-        self.latencies.unwrap_or_default().0
-    }
-
-    /// What the targets should be multiplied by.
-    pub fn target_scale(&self) -> f64 {
-        let lowest = self.latencies.map_or(NOMINAL_LATENCY, |(_, lowest)| lowest);
-        lowest.div_duration_f64(NOMINAL_LATENCY).clamp(1.0, MAX_TARGET_SCALE)
-    }
-}
 
 /// How much weight has lately been completed for each second in which there was work.
 ///
@@ -73,7 +43,7 @@ impl Throughput {
 
 pub(super) struct ConcurrencyLimit {
     bounds: Bounds,
-    /// The target of `bounds`, scaled for the bucket's [`Baseline`].
+    /// The target of `bounds`, scaled for the bucket's distance.
     target: Duration,
     /// More work is admitted while less than this weight is in flight.
     limit: f64,
@@ -88,6 +58,7 @@ pub(super) struct ConcurrencyLimit {
     /// When the queue was last empty.
     queued_since: Instant,
     last_completed: Option<Instant>,
+    last_loaded: Option<Instant>,
     /// Only the limits on uploads hear of renewals.
     link: Link,
 }
@@ -109,6 +80,7 @@ impl ConcurrencyLimit {
             shares: Shares::default(),
             queued_since: Instant::default(),
             last_completed: None,
+            last_loaded: None,
             link: Link::default(),
         }
     }
@@ -120,7 +92,7 @@ impl ConcurrencyLimit {
     /// Learns from a renewal of the lease that was sent at `sent`, and has lasted until `ended`.
     /// Returns whether that begins a pause, which the caller must end in time.
     pub fn record_renewal(&mut self, sent: Instant, ended: Instant, is_answered: bool) -> bool {
-        let met_work = self.queue.admitted().count > 0 || self.last_completed > Some(sent);
+        let met_work = self.has_worked_since(sent);
         let was_paused = self.link.is_paused();
         match is_answered {
             true => self.link.record_renewal(ended - sent, met_work, ended),
@@ -128,6 +100,21 @@ impl ConcurrencyLimit {
         }
         self.admit();
         self.link.is_paused() && !was_paused
+    }
+
+    pub fn has_worked_since(&self, time: Instant) -> bool {
+        self.queue.admitted().count > 0 || self.last_completed > Some(time)
+    }
+
+    /// Whether more is in flight than a limit that has fallen as far as it will lets through.
+    fn is_loaded(&self) -> bool {
+        let Load { count, weight } = self.queue.admitted();
+        count > 2 * MIN_ADMITTED || weight > self.bounds.initial
+    }
+
+    /// Whether that has been so at any moment since `time`.
+    pub fn was_loaded_since(&self, time: Instant) -> bool {
+        self.is_loaded() || self.last_loaded > Some(time)
     }
 
     pub fn raise_count_limit(&mut self, count: u64) {
@@ -230,6 +217,9 @@ impl ConcurrencyLimit {
                 self.link.record_upload(weight, now - started, was_alone, now);
                 self.adapt(weight, now - started);
             }
+        }
+        if self.is_loaded() {
+            self.last_loaded = Some(now);
         }
         self.queue.release(Load { count: 1, weight });
         self.last_completed = Some(now);

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use roost_types::Instant;
 
-use super::concurrency::moving_average;
+use super::distance::moving_average;
 use crate::tuning::{
-    MAX_LEASE_DELAY, MAX_UPLOAD_PAUSE, NARROW_LINK_LASTS, NARROW_LINK_OBJECT_BYTES,
-    QUICK_LINK_LASTS,
+    MAX_LEASE_DELAY, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, QUICK_LINK_LASTS, WORSE_LINK_LASTS,
 };
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -131,7 +130,7 @@ impl Link {
     pub fn begin_burst(&mut self, now: Instant) {
         match self.verdict {
             Verdict::Unshared => {}
-            Verdict::Narrow { seen } if now - seen < NARROW_LINK_LASTS => {}
+            Verdict::Narrow { seen } if now - seen < WORSE_LINK_LASTS => {}
             _ => self.verdict = Verdict::Untried,
         }
     }

@@ -1,16 +1,16 @@
 //! The limiter, which keeps a host from asking more of the bucket than the bucket can do.
 //!
 //! ```text
-//! a wake, a takeover,  ─► adaptive concurrency limit ─► its calls ─► rate limit, by ─► the store
-//! a create, a transfer    (sheds what would be late)    other calls ┘  priority class
+//! a wake, a takeover,  ─► adaptive concurrency limit ─► its calls ─► rate limits: the ─► the store
+//! a create, a transfer    (sheds what would be late)    other calls ┘  folder's, the host's
 //! ```
 //!
 //! A store shows in two ways that it is overloaded, and each has its control law:
 //!
 //! - It refuses calls. Every call passes a rate limit (`rate`), in the queue of its [`Class`]
-//!   (`calls`).
+//!   (`calls`). A folder that is refused has a limit of its own (`folders`).
 //! - It gets slow. [`Work`] is admitted whole under a concurrency limit (`concurrency`), so that
-//!   some of it ends in time rather than all of it late.
+//!   some of it ends in time rather than all of it late. What is in time depends on its `distance`.
 //!
 //! Both wait in the same kind of `queue`, and both give a [`Permit`]. Under either the more urgent
 //! class gets most of the turns, and every class gets some (`shares`). [`Speculative`] work never
@@ -20,6 +20,8 @@
 
 mod calls;
 mod concurrency;
+mod distance;
+mod folders;
 mod link;
 mod queue;
 mod rate;
@@ -32,14 +34,17 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use roost_types::{Env, Instant};
 
-use self::calls::CallScheduler;
-use self::concurrency::{Baseline, ConcurrencyLimit};
+use self::concurrency::ConcurrencyLimit;
+use self::distance::Distance;
+use self::folders::Schedulers;
+pub(crate) use self::folders::{Folder, Scope};
 pub use self::queue::Class;
-use self::queue::Priority;
+pub(crate) use self::queue::Priority;
+use crate::StoreError;
 use crate::tuning::{
-    CREATES, LINK_IS_FULL_AFTER, MAX_CREATE_WAIT, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES,
-    MAX_REQUEST_WAIT, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, RATE_INTERVAL,
-    TAKEOVERS, TRANSFERS, WAKES,
+    CREATES, MAX_CREATE_WAIT, MAX_FAILURES, MAX_HEDGES, MAX_PREFETCH_BYTES, MAX_REQUEST_WAIT,
+    MAX_TARGET_SCALE, MAX_UPLOAD_PAUSE, NARROW_LINK_OBJECT_BYTES, OVERLOAD_LASTS, QUICK_LINK_LASTS,
+    RATE_INTERVAL, TAKEOVERS, TRANSFERS, WAKES,
 };
 
 /// A kind of work that is admitted whole. Each has its own adaptive concurrency limit.
@@ -99,15 +104,12 @@ struct Shared {
 }
 
 struct State {
-    calls: CallScheduler,
-    /// Whether a task is sleeping until the rate limit lets the next call start.
-    timer_is_set: bool,
+    calls: Schedulers,
     /// One for each kind of [`Work`].
     work: [ConcurrencyLimit; 6],
     /// The weight that each kind of [`Speculative`] work may still take.
     speculative_room: [u64; 2],
-    /// Of reads, and of writes.
-    baselines: [Baseline; 2],
+    distance: Distance,
     /// Until this time the bucket counts as overloaded, because work has been shed. In a long
     /// overload a host's queues are often empty for a moment, which means nothing.
     overloaded_until: Instant,
@@ -116,6 +118,26 @@ struct State {
 impl State {
     fn has_headroom(&self, work: Work, now: Instant) -> bool {
         now >= self.overloaded_until && self.work[work as usize].has_headroom(now)
+    }
+
+    /// Whether this host has had enough work in flight since `time` to make a queue at the store.
+    fn was_loaded_since(&self, time: Instant) -> bool {
+        let kinds = [Work::Download, Work::Wake, Work::Takeover, Work::Create];
+        kinds.into_iter().any(|work| self.work[work as usize].was_loaded_since(time))
+    }
+
+    /// Whether a call that has just taken `latency` may have waited behind this host's uploads.
+    fn was_held_up(&self, latency: Duration, now: Instant) -> bool {
+        let limits = [Work::Upload, Work::SmallUpload].map(|work| &self.work[work as usize]);
+        limits
+            .iter()
+            .any(|it| it.has_worked_since(now - latency) && latency > 2 * it.link().idle_latency())
+    }
+
+    fn scale_targets(&mut self) {
+        let scale = self.distance.target_scale();
+        self.work.iter_mut().for_each(|limit| limit.scale_target(scale));
+        self.calls.host.is_distant = scale >= MAX_TARGET_SCALE;
     }
 }
 
@@ -130,7 +152,7 @@ pub struct Permit {
 
 #[derive(Clone, Copy)]
 enum Purpose {
-    Call(Priority),
+    Call(Scope, Priority),
     Work { work: Work, priority: Priority, started: Option<Instant> },
     Speculative(Speculative),
 }
@@ -138,12 +160,11 @@ enum Purpose {
 impl Limiter {
     pub(crate) fn new(env: Env) -> Self {
         let state = Mutex::new(State {
-            calls: CallScheduler::default(),
-            timer_is_set: false,
+            calls: Schedulers::default(),
             work: [TRANSFERS, TRANSFERS, TRANSFERS, WAKES, TAKEOVERS, CREATES]
                 .map(ConcurrencyLimit::new),
             speculative_room: [MAX_HEDGES, MAX_PREFETCH_BYTES],
-            baselines: Default::default(),
+            distance: Distance::default(),
             overloaded_until: Instant::default(),
         });
         Self(Arc::new(Shared { env, next_sequence: AtomicU64::new(0), state }))
@@ -169,12 +190,12 @@ impl Limiter {
     pub fn link_state(&self) -> LinkState {
         let (state, now) = self.lock();
         let limits = [Work::Upload, Work::SmallUpload].map(|work| &state.work[work as usize]);
-        let is_full = limits.iter().any(|limit| limit.queued_for(now) >= LINK_IS_FULL_AFTER);
+        let is_full = limits.iter().any(|limit| limit.queued_for(now) >= QUICK_LINK_LASTS);
         LinkState {
             is_narrow: is_full || limits[0].link().is_narrow(),
             is_queueing: limits.iter().any(|limit| limit.is_queueing()),
             is_full,
-            is_silent: state.calls.unanswered >= MAX_FAILURES,
+            is_silent: state.calls.host.unanswered >= MAX_FAILURES,
             idle_latency: limits
                 .iter()
                 .map(|it| it.link().idle_latency())
@@ -185,8 +206,7 @@ impl Limiter {
 
     /// How long a small call has lately taken: a read or a write, whichever is slower.
     pub fn call_latency(&self) -> Duration {
-        let [reads, writes] = &self.0.state.lock().baselines;
-        reads.average().max(writes.average())
+        self.0.state.lock().distance.latency()
     }
 
     /// How large an object should be at most, while larger ones would hold up the lease.
@@ -261,8 +281,12 @@ impl Limiter {
 
     /// Waits until work may start, however long that takes. The queue has no bound of its own, so
     /// the callers must be bounded in number.
-    pub(crate) async fn admit_eventually(&self, work: Work, class: Class, weight: u64) -> Permit {
-        let priority = self.next_priority(class);
+    async fn admit_eventually(&self, work: Work, class: Class, weight: u64) -> Permit {
+        self.admit_at(self.next_priority(class), work, weight).await
+    }
+
+    /// The same for work that has a position already.
+    pub(crate) async fn admit_at(&self, priority: Priority, work: Work, weight: u64) -> Permit {
         let admitted = {
             let (mut state, now) = self.lock();
             state.work[work as usize].push(priority, weight, now)
@@ -279,56 +303,76 @@ impl Limiter {
         Priority { class, sequence: self.0.next_sequence.fetch_add(1, Relaxed) }
     }
 
-    /// Waits until one attempt at a call may be sent. Fails at once if its queue is full.
-    pub(crate) async fn admit_call(&self, priority: Priority) -> Result<Permit, Overloaded> {
+    /// Waits until `scope` lets one attempt at a call be sent. Fails at once if its queue is full. A
+    /// folder that is not throttled needs no permit.
+    pub(crate) async fn admit_call(
+        &self,
+        scope: Scope,
+        priority: Priority,
+    ) -> Result<Option<Permit>, Overloaded> {
         let admitted = {
             let (mut state, now) = self.lock();
-            let admitted = state.calls.push(priority).ok_or(Overloaded)?;
-            self.start_calls(state, now);
-            admitted
+            if matches!(scope, Scope::Folder(folder) if !state.calls.is_throttled(folder, now)) {
+                return Ok(None);
+            }
+            let admitted = state.calls.of(scope).and_then(|calls| calls.push(priority));
+            self.start_calls(scope, state, now);
+            admitted.ok_or(Overloaded)?
         };
-        let permit = Permit { limiter: self.clone(), weight: 0, purpose: Purpose::Call(priority) };
+        let purpose = Purpose::Call(scope, priority);
+        let permit = Permit { limiter: self.clone(), weight: 0, purpose };
         let _ = admitted.await;
-        Ok(permit)
+        Ok(Some(permit))
     }
 
-    /// Whether the store has lately asked this host to slow down.
-    pub(crate) fn is_throttled(&self) -> bool {
+    /// Whether the store has lately asked this host to slow down, in `folder` or in many.
+    pub(crate) fn is_throttled(&self, folder: Folder) -> bool {
         let (mut state, now) = self.lock();
-        state.calls.rate.advance(now);
-        state.calls.rate.is_in_force()
+        state.calls.host.rate.advance(now);
+        state.calls.host.rate.is_in_force() || state.calls.is_throttled(folder, now)
     }
 
     /// Records that the store answered a call which was sent at `sent` with a request to slow down.
-    pub(crate) fn record_throttling(&self, sent: Instant) {
+    pub(crate) fn record_throttling(&self, folder: Folder, sent: Instant) {
         let (mut state, now) = self.lock();
-        state.calls.rate.advance(now);
-        state.calls.rate.decrease(sent);
-        // Calls now queue here, under the rate limit. Fewer wakes would only leave their turns to takeovers.
-        state.work[Work::Wake as usize].raise_count_limit(2 * TAKEOVERS.initial);
+        if state.calls.record_refusal(folder, sent, now) {
+            // Calls now queue here, under the rate limit. Fewer wakes would only leave their turns to takeovers.
+            state.work[Work::Wake as usize].raise_count_limit(2 * TAKEOVERS.initial);
+        }
     }
 
-    /// Records whether the store answered an attempt. While it answers none, the calls that no
-    /// request waits for are sent one at a time.
-    pub(crate) fn record_answer(&self, was_answered: bool) {
+    /// Records how an attempt ended. While the store answers none, the calls that no request waits
+    /// for are sent one at a time.
+    pub(crate) fn record_outcome(&self, folder: Folder, sent: Instant, error: Option<&StoreError>) {
         let (mut state, now) = self.lock();
-        if !was_answered {
-            state.calls.unanswered = state.calls.unanswered.saturating_add(1);
-        } else if std::mem::take(&mut state.calls.unanswered) > 0 {
-            self.start_calls(state, now);
+        if matches!(error, None | Some(StoreError::NotFound | StoreError::Refused)) {
+            state.calls.record_acceptance(folder, sent, now);
+        }
+        let unanswered = &mut state.calls.host.unanswered;
+        if error.is_some_and(StoreError::is_silence) {
+            *unanswered = unanswered.saturating_add(1);
+        } else if std::mem::take(unanswered) > 0 {
+            self.start_calls(Scope::Host, state, now);
         }
     }
 
     /// Records the latency of a small read or write, which shows how distant the bucket is.
     pub(crate) fn record_latency(&self, is_write: bool, latency: Duration) {
-        let mut state = self.0.state.lock();
-        state.baselines[usize::from(is_write)].record(latency);
-        let [reads, writes] = state.baselines.each_ref().map(Baseline::target_scale);
-        state.work.iter_mut().for_each(|limit| limit.scale_target(reads.max(writes)));
+        let (mut state, now) = self.lock();
+        let is_loaded = state.was_loaded_since(now - latency) || state.was_held_up(latency, now);
+        state.distance.record(is_write, latency, is_loaded, now);
+        state.scale_targets();
     }
 
     /// Records a renewal of the lease that was sent at `sent`, as it stood at `ended`.
     pub(crate) fn record_renewal(&self, sent: Instant, ended: Instant, is_answered: bool) {
+        let (mut state, now) = self.lock();
+        // A lease counts for more than the pace of wakes.
+        if !is_answered && state.was_loaded_since(sent) {
+            state.distance.fail_trial(now);
+            state.scale_targets();
+        }
+        drop(state);
         for work in [Work::Upload, Work::SmallUpload] {
             if self.0.state.lock().work[work as usize].record_renewal(sent, ended, is_answered) {
                 let limiter = self.clone();
@@ -346,9 +390,10 @@ impl Limiter {
     }
 
     /// Starts the calls that may start, and sets a timer for any that the rate limit holds back.
-    fn start_calls(&self, mut state: MutexGuard<State>, now: Instant) {
-        let Err(wait) = state.calls.admit(now) else { return };
-        if std::mem::replace(&mut state.timer_is_set, true) {
+    fn start_calls(&self, scope: Scope, mut state: MutexGuard<State>, now: Instant) {
+        let Some(calls) = state.calls.of(scope) else { return };
+        let Err(wait) = calls.admit(now) else { return };
+        if std::mem::replace(&mut calls.timer_is_set, true) {
             return;
         }
         drop(state);
@@ -356,8 +401,10 @@ impl Limiter {
         self.0.env.spawn(async move {
             limiter.0.env.sleep(wait.clamp(RATE_INTERVAL / 20, RATE_INTERVAL)).await;
             let (mut state, now) = limiter.lock();
-            state.timer_is_set = false;
-            limiter.start_calls(state, now);
+            if let Some(calls) = state.calls.of(scope) {
+                calls.timer_is_set = false;
+            }
+            limiter.start_calls(scope, state, now);
         });
     }
 }
@@ -369,7 +416,7 @@ impl Permit {
             (self.weight.saturating_sub(weight), self.limiter.0.state.lock());
         self.weight -= surplus;
         match self.purpose {
-            Purpose::Call(_) => {}
+            Purpose::Call(..) => {}
             Purpose::Work { work, .. } => state.work[work as usize].release_weight(surplus),
             Purpose::Speculative(kind) => state.speculative_room[kind as usize] += surplus,
         }
@@ -380,9 +427,10 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let (mut state, now) = self.limiter.lock();
         match self.purpose {
-            Purpose::Call(priority) => {
-                state.calls.remove(priority);
-                self.limiter.start_calls(state, now);
+            Purpose::Call(scope, priority) => {
+                let calls = state.calls.of(scope).expect("a folder is kept while it has calls");
+                calls.remove(priority);
+                self.limiter.start_calls(scope, state, now);
             }
             Purpose::Work { work, priority, started } => {
                 state.work[work as usize].remove(priority, self.weight, started, now);
@@ -415,22 +463,23 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_bucket_that_was_always_slow_is_not_taken_for_overloaded() {
         assert!(time_for_a_burst(&[400; 20]).await < Duration::from_secs(4));
-        let once_quick = [[40; 10], [400; 10]].concat();
-        assert!(time_for_a_burst(&once_quick).await > Duration::from_secs(20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wakes_that_are_slow_where_small_calls_are_quick_are_held_back() {
+        assert!(time_for_a_burst(&[40; 20]).await > Duration::from_secs(20));
     }
 
     /// P1580.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the wakes were held back")]
-    async fn known_bug_a_bucket_that_has_become_slow_with_no_work_is_taken_for_distant() {
+    async fn a_bucket_that_has_become_slow_with_no_work_is_taken_for_distant() {
         let took = time_for_a_burst(&[[40; 10], [400; 10]].concat()).await;
         assert!(took < Duration::from_secs(4), "the wakes were held back");
     }
 
     /// P1580.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the wakes were held back")]
-    async fn known_bug_wakes_keep_their_pace_if_the_bucket_becomes_slow_while_some_are_running() {
+    async fn wakes_keep_their_pace_if_the_bucket_becomes_slow_while_some_are_running() {
         let env = Env::new(TokioTimeRuntime::seeded(1));
         let (limiter, began) = (Limiter::new(env.clone()), env.now());
         limiter.record_latency(true, Duration::from_millis(10));
@@ -509,8 +558,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn hosts_that_rest_between_bursts_do_not_take_the_fleets_queue_for_distance() {
-        let slowest = slowest_call_of_a_swamped_fleet(20).await;
-        assert!(slowest < crate::tuning::SLOW_CALL, "{slowest:?}");
+        for resting in [4, 10, 20, 40] {
+            let slowest = slowest_call_of_a_swamped_fleet(resting).await;
+            assert!(slowest < crate::tuning::SLOW_CALL, "{slowest:?}");
+        }
     }
 
     /// The store serves one call at a time, whatever its size. Writes and takeovers would wait in the same queue.

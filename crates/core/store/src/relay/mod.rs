@@ -27,12 +27,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{Either, select};
+use roost_types::tuning::LEASE_TERM;
 use roost_types::{Env, Instant};
 
 pub use self::request::{Reply, Request, Response};
 pub(crate) use self::routed::{Routed, Traffic};
 use crate::health::Outage;
-use crate::tuning::{DIRECT_WRITE_IS_LATE, DIRECT_WRITE_IS_USELESS, DIVERT_AFTER, RELAYING_LASTS};
+use crate::tuning::{DIRECT_WRITE_IS_LATE, DIRECT_WRITE_IS_USELESS, DIVERT_AFTER};
 use crate::{Backend, Condition, StoreError};
 
 /// Has peers make calls for this host.
@@ -101,7 +102,7 @@ impl Routes {
     pub fn relayed_for(&self) -> Option<Duration> {
         let at = self.relayed_at_nanos.load(SeqCst);
         let since = Instant::from_nanos(self.relayed_since_nanos.load(SeqCst));
-        (at > 0 && self.env.now() < Instant::from_nanos(at) + RELAYING_LASTS)
+        (at > 0 && self.env.now() < Instant::from_nanos(at) + LEASE_TERM)
             .then(|| Instant::from_nanos(at) - since)
     }
 

@@ -138,6 +138,10 @@ impl Backend for Routed {
         self.direct.parent()
     }
 
+    fn wants_bare_etags(&self) -> bool {
+        self.direct.wants_bare_etags()
+    }
+
     fn last_date_unix_ms(&self) -> Option<u64> {
         let relayed = Some(self.routes.relayed_date_unix_ms.load(SeqCst)).filter(|&it| it > 0);
         self.direct.last_date_unix_ms().max(relayed)

@@ -69,6 +69,9 @@ pub(super) fn check_deletion(body: &[u8]) -> Result<(), StoreError> {
     let Ok(Document::DeleteResult { error }) = quick_xml::de::from_reader(body) else {
         return Err(unclear("not with the outcome of a delete"));
     };
+    if !error.is_empty() && error.iter().all(|failure| failure.code == "SlowDown") {
+        return Err(StoreError::Busy);
+    }
     error.first().map_or(Ok(()), |Failure { code }| {
         Err(unclear(&format!("an object was not deleted: {:.64}", code.escape_debug().to_string())))
     })

@@ -338,7 +338,8 @@ fn classify_response(status: StatusCode, body: &[u8]) -> StoreError {
     match (status.as_u16(), code) {
         (404, "NoSuchKey") => StoreError::NotFound,
         (412 | 304, _) => StoreError::Refused,
-        (409 | 429, _) | (503, "SlowDown") => StoreError::Busy,
+        (409, _) => StoreError::Conflict,
+        (429, _) | (503, "SlowDown") => StoreError::Busy,
         (408 | 499, _) => StoreError::Unknown(reason()),
         (300..=499 | 501, _) => StoreError::Unreachable(reason()),
         _ => StoreError::Unknown(reason()),
@@ -360,7 +361,7 @@ mod tests {
     fn only_a_clear_answer_means_no_effect() {
         assert_eq!(classify(404, "NoSuchKey"), StoreError::NotFound);
         assert_eq!(classify(412, "PreconditionFailed"), StoreError::Refused);
-        assert_eq!(classify(409, "ConditionalRequestConflict"), StoreError::Busy);
+        assert_eq!(classify(409, "ConditionalRequestConflict"), StoreError::Conflict);
         assert_eq!(classify(503, "SlowDown"), StoreError::Busy);
         for (status, code) in [(404, "NoSuchBucket"), (404, ""), (403, "AccessDenied"), (301, "")] {
             assert!(matches!(classify(status, code), StoreError::Unreachable(_)), "{status}");

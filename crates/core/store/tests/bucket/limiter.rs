@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_store::fake::{FakeBackend, Fault};
+use roost_store::fake::{FakeBackend, Fault, Link, Pace};
 use roost_store::{Bucket, Class, Condition, MemoryBackend, Part, StoreError, Work};
 
 use crate::distant::{distant_store, ms, slow_reads_by};
@@ -42,7 +42,7 @@ async fn a_write_sent_twice_is_quicker_and_is_sent_once_to_a_busy_store() {
     assert!(env.now() - start - once < once.mul_f64(0.95));
 
     distant.behaviour().fault = Fault::Answers(StoreError::Busy);
-    assert!(bucket.get("once/0", Part::Whole, Class::Lease).await.is_err());
+    assert!(bucket.put("lease", Vec::new(), Condition::None, Class::Lease).await.is_err());
     distant.behaviour().fault = Fault::None;
     put_hedged("busy").await;
     assert_eq!(distant.behaviour().arrivals.iter().filter(|key| *key == "busy").count(), 1);
@@ -146,7 +146,7 @@ async fn service_is_back_soon_after_a_minute_of_any_outage() {
         store.env.sleep(ms(60_100)).await;
         store.behaviour().fault = Fault::None;
         let start = store.env.now();
-        for outcome in join_all((0..100).map(|_| bucket.list("k/", None, Class::Waiting))).await {
+        for outcome in join_all((0..100).map(|_| bucket.list("", None, Class::Waiting))).await {
             outcome.unwrap();
         }
         let took = store.env.now() - start;
@@ -189,6 +189,25 @@ async fn a_bucket_whose_reads_alone_were_always_slow_is_not_taken_for_overloaded
         let served = join_all((0..200).map(wake)).await;
         assert_eq!(served.contains(&false), was_once_quick);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wakes_are_shed_if_reads_have_become_slow_because_the_store_serves_one_at_a_time() {
+    let store = distant_store(1);
+    let bucket = store.bucket();
+    let read = async || bucket.get("key", Part::Whole, Class::Waiting).await.unwrap();
+    bucket.put("key", vec!["x".into()], Condition::None, Class::Lease).await.unwrap();
+    read().await;
+    let pace = Pace::PerPiece(ms(100));
+    store.behaviour().link = Some(Link { piece_bytes: 1, pace, most_pieces: 1 });
+    let wake = async |_| {
+        let _permit = bucket.limiter().admit(Work::Wake, 1 << 20).await.ok()?;
+        let sent = store.env.now();
+        read().await;
+        Some(store.env.now() - sent)
+    };
+    let reads = join_all((0..200).map(wake)).await;
+    assert!(reads.contains(&None) && reads.iter().flatten().all(|it| *it < ms(1500)), "{reads:?}");
 }
 
 #[tokio::test(start_paused = true)]

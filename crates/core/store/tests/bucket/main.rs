@@ -4,6 +4,8 @@
 mod checksums;
 mod conditions;
 mod distant;
+mod etags;
+mod folders;
 mod keys;
 mod limiter;
 mod narrow;

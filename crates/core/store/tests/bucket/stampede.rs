@@ -45,19 +45,25 @@ async fn keep_lease(store: FakeBackend, bucket: Bucket, outcome: Arc<Mutex<Outco
 }
 
 /// One call, through a host's limiter, or else with the usual exponential back-off of its own.
-async fn call(store: &FakeBackend, limiter: Option<&Bucket>) {
+async fn call(store: &FakeBackend, limiter: Option<&Bucket>, folder: &str) {
     if let Some(bucket) = limiter {
-        while bucket.list("k/", None, Class::Waiting).await.is_err() {}
+        while bucket.list(folder, None, Class::Waiting).await.is_err() {}
         return;
     }
     let mut pause = ms(50);
-    while store.list("k/", None).await == Err(StoreError::Busy) {
+    while store.list(folder, None).await == Err(StoreError::Busy) {
         store.env.sleep(store.env.jitter(pause)).await;
         pause = (pause * 2).min(ms(1000));
     }
 }
 
-async fn stampede(seed: u64, hosts: usize, burst: Duration, limited: bool) -> Outcome {
+async fn stampede(
+    seed: u64,
+    hosts: usize,
+    folders: usize,
+    burst: Duration,
+    limited: bool,
+) -> Outcome {
     let store = distant_store(seed);
     store.behaviour().limit = Some((ms(1), burst));
     let buckets: Vec<Bucket> = (0..hosts).map(|_| store.bucket()).collect();
@@ -67,9 +73,10 @@ async fn stampede(seed: u64, hosts: usize, burst: Duration, limited: bool) -> Ou
     }
     let start = store.env.now();
     let wake = async |machine: usize| {
+        let folder = format!("{}/", machine / hosts % folders);
         for calls in STEPS {
             let limiter = limited.then(|| &buckets[machine % hosts]);
-            join_all((0..calls).map(|_| call(&store, limiter))).await;
+            join_all((0..calls).map(|_| call(&store, limiter, &folder))).await;
         }
     };
     join_all((0..MACHINES).map(wake)).await;
@@ -79,25 +86,27 @@ async fn stampede(seed: u64, hosts: usize, burst: Duration, limited: bool) -> Ou
 }
 
 /// Counts summed over five seeds, and the worst of the times.
-async fn stampedes(hosts: usize, burst: Duration, limited: bool) -> Outcome {
+async fn stampedes(hosts: usize, folders: usize, burst: Duration, limited: bool) -> Outcome {
     let mut all = Outcome::default();
     for seed in 0..5 {
-        let one = stampede(seed, hosts, burst, limited).await;
+        let one = stampede(seed, hosts, folders, burst, limited).await;
         all.renewals += one.renewals;
         all.refused_renewals += one.refused_renewals;
         all.slow_downs += one.slow_downs;
         all.longest_gap = all.longest_gap.max(one.longest_gap);
         all.last_wake = all.last_wake.max(one.last_wake);
     }
-    println!("{hosts} hosts, burst {burst:?}, limiter {limited}: {all:?}");
+    println!("{hosts} hosts, {folders} folders, burst {burst:?}, limiter {limited}: {all:?}");
     all
 }
 
 #[tokio::test(start_paused = true)]
 async fn leases_survive_a_stampede_and_the_store_is_kept_busy() {
-    for hosts in [2, 8, 32, 100] {
+    for (hosts, folders) in
+        [2, 8, 32, 100].into_iter().flat_map(|it| [(it, 1), (it, 3), (it, MACHINES)])
+    {
         for burst in [ms(1000), ms(100)] {
-            let outcome = stampedes(hosts, burst, true).await;
+            let outcome = stampedes(hosts, folders, burst, true).await;
             assert!(outcome.longest_gap < ms(2000), "{outcome:?}");
             assert!(outcome.last_wake < ms(13_000), "{outcome:?}");
         }
@@ -106,5 +115,5 @@ async fn leases_survive_a_stampede_and_the_store_is_kept_busy() {
 
 #[tokio::test(start_paused = true)]
 async fn back_off_by_each_call_alone_would_lose_leases() {
-    assert!(stampedes(8, ms(1000), false).await.longest_gap > ms(2000));
+    assert!(stampedes(8, 1, ms(1000), false).await.longest_gap > ms(2000));
 }

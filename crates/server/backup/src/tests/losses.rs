@@ -49,7 +49,12 @@ impl Store {
         let tombstone = State::Tombstone(last.tombstone());
         let (fence, address) = (self.fence(), ([127, 0, 0, 1], 1).into());
         let lease = fence
-            .acquire_lease("host".parse().unwrap(), address, roost_fence::lease::TERM, || ())
+            .acquire_lease(
+                "host".parse().unwrap(),
+                address,
+                roost_fence::lease::RideOut::new(Some(roost_fence::lease::TERM), false),
+                || (),
+            )
             .await;
         let vacancy = fence.vacancy(&last, &lease, CLASS).await.unwrap().unwrap();
         fence.log(log).take_over(vacancy, tombstone, CLASS).await.unwrap();

@@ -165,5 +165,23 @@ async fn a_folder_that_is_past_its_limit_is_told_to_slow_down_and_others_are_not
     let list = async |_| store.list("hot/", None).await.err();
     assert!((1..100).contains(&busy(join_all((0..100).map(get)).await)));
     assert!((1..100).contains(&busy(join_all((0..100).map(list)).await)));
-    assert!(store.delete(&hot).await.is_err(), "a batch that was partly refused has not succeeded");
+    assert_eq!(store.delete(&hot).await, Err(StoreError::Busy), "the batch was partly refused");
+}
+
+#[tokio::test]
+async fn racing_conditional_writes_get_409_if_that_is_wanted_and_still_have_one_winner() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::start(dir.path(), &["--conflicts", "--put-ms=100"]);
+    let store = server.client();
+    let mut conflicts = 0;
+    for round in 0..5 {
+        let key = format!("race/{round}");
+        let outcomes = join_all((0..20).map(|_| store.put(&key, vec![], Condition::Absent))).await;
+        let count = |error| outcomes.iter().filter(|it| it.as_ref().err() == error).count();
+        let (conflict, refusal) = (StoreError::Conflict, StoreError::Refused);
+        assert_eq!((count(None), count(Some(&conflict)) + count(Some(&refusal))), (1, 19));
+        conflicts += count(Some(&conflict));
+        assert_eq!(store.put(&key, vec![], Condition::Absent).await, Err(StoreError::Refused));
+    }
+    assert!(conflicts > 0);
 }

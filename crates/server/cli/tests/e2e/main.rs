@@ -45,6 +45,7 @@ mod linux;
 mod lost_logs;
 mod mcp;
 mod moves;
+mod new_bucket;
 mod odd_clients;
 mod outages;
 mod overload;

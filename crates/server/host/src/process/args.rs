@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::BoolishValueParser;
-use roost_types::tuning::{DEFAULT_RIDE_OUT, MAX_RIDE_OUT};
+use roost_types::tuning::MAX_RIDE_OUT;
 use roost_types::{FleetFormat, HostName, Name, Zone};
 
 use super::cluster_key::ClusterKey;
@@ -101,11 +101,11 @@ pub struct Args {
     #[arg(long, env = "ROOST_PAUSED_MIB", value_name = "N")]
     pub(crate) paused_mib: Option<u32>,
     /// For how many seconds this host's lease lasts without the bucket, at most 55. While it has peers, it
-    /// answers through an outage that is somewhat shorter: 5 s by default, and 47 s at the most. If it
-    /// dies together with all the peers that watch it, its machines wait about as long
-    #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N")]
-    #[arg(default_value_t = DEFAULT_RIDE_OUT.as_secs(), value_parser = ride_out_s())]
-    pub(crate) ride_out_s: u64,
+    /// answers through an outage that is about an eighth shorter. If it dies together with all the peers
+    /// that watch it, its machines wait about as long [default: 35 while a peer in another --zone
+    /// watches it, and otherwise 6]
+    #[arg(long, env = "ROOST_RIDE_OUT_S", value_name = "N", value_parser = ride_out_s())]
+    pub(crate) ride_out_s: Option<u64>,
     /// For how many seconds a host that is leaving goes on forwarding after /healthz has turned 503, at
     /// most 3600. Allow the time that your load balancer takes to notice
     // 0 by default. It keeps a balancer from sending clients to a closed port. It is off because the right

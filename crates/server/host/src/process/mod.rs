@@ -242,7 +242,10 @@ fn config(args: &Args, address: SocketAddr, driver: &dyn Driver) -> Config {
         starts_at_once: (2 * cores()).min(MAX_STARTS_AT_ONCE),
         linux_starts_at_once: LINUX_STARTS_PER_CORE * cores(),
         paused_bytes: args.paused_mib.map_or_else(a_quarter, |mib| u64::from(mib) << 20),
-        ride_out: Duration::from_secs(args.ride_out_s),
+        ride_out: roost_fence::lease::RideOut::new(
+            args.ride_out_s.map(Duration::from_secs),
+            args.zone.is_some(),
+        ),
         max_sleepers_claimed: roost_node::MAX_SLEEPERS_CLAIMED,
     }
 }

@@ -50,9 +50,21 @@ pub(super) struct Write {
     pub sent: Instant,
 }
 
+/// A peer that should be a witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    /// Which incarnation it is.
+    pub id: IncarnationId,
+    /// Its peer port.
+    pub address: SocketAddr,
+    /// Whether it and the holder both have a zone, and not the same one.
+    pub is_in_another_zone: bool,
+}
+
 /// A peer to which heartbeats go, because it is a witness or might become one.
 struct Peer {
     address: SocketAddr,
+    is_in_another_zone: bool,
     /// When the last heartbeat that it granted was sent.
     granted: Option<Instant>,
     unanswered: u32,
@@ -62,6 +74,8 @@ pub(super) struct Holder {
     me: IncarnationId,
     /// What a version records if it names any witness.
     full_ride_out: Duration,
+    /// What it records instead if one of those is in another zone.
+    zoned_ride_out: Duration,
     /// The last write that is known to have landed.
     written: Write,
     /// The latest of the writes that have been sent since. One of them may land, or may have.
@@ -73,7 +87,7 @@ pub(super) struct Holder {
     /// The shortest ride-out that any of those writes records (`ShortestRideOut`).
     ride_out: Duration,
     /// The peers that should be witnesses, best first.
-    candidates: Vec<(IncarnationId, SocketAddr)>,
+    candidates: Vec<Candidate>,
     /// Whether any other host may be alive, in reach or not. That is assumed until the host has
     /// looked, which takes a starved one longer than a term.
     has_peers: bool,
@@ -87,6 +101,7 @@ impl Holder {
         Self {
             me,
             full_ride_out,
+            zoned_ride_out: full_ride_out,
             written: Write { number: 0, witnesses: Vec::new(), ride_out: TERM, sent },
             in_doubt: VecDeque::new(),
             last_number: 0,
@@ -97,6 +112,11 @@ impl Holder {
             peers: BTreeMap::new(),
             has_stopped: false,
         }
+    }
+
+    /// The same holder, which records `zoned_ride_out` while it has a witness in another zone.
+    pub fn across_zones(self, zoned_ride_out: Duration) -> Self {
+        Self { zoned_ride_out, ..self }
     }
 
     /// The holder may answer before this time, and not from then on.
@@ -119,7 +139,9 @@ impl Holder {
     /// When the next write is due, unless grants come first (`WriteBeforeGrantExpires`).
     pub fn write_due(&self) -> Instant {
         let earliest = self.written.sent + GRANT_OVERDUE;
-        let regular = self.written.sent + renewal_interval(self.ride_out);
+        // Renewals are also how a host finds that its way to the bucket is lost, narrow or slow, so
+        // witnesses in other zones make them no rarer.
+        let regular = self.written.sent + renewal_interval(self.ride_out.min(self.full_ride_out));
         match self.oldest_grant() {
             Some(granted) if self.choose_witnesses() == self.written.witnesses => {
                 (granted + GRANT_OVERDUE).clamp(earliest, regular)
@@ -134,7 +156,9 @@ impl Holder {
         // In an outage, each further witness would be one more whose silence stops the answers.
         let in_doubt = self.in_doubt.back().map(|write| write.witnesses.clone());
         let witnesses = in_doubt.unwrap_or_else(|| self.choose_witnesses());
+        let spans_zones = witnesses.iter().any(|witness| self.peers[witness].is_in_another_zone);
         let ride_out = match (witnesses.is_empty(), self.has_peers) {
+            (false, _) if spans_zones => self.zoned_ride_out,
             (false, _) => self.full_ride_out,
             // The peers that it cannot reach are watching, and one slow write must not be too many.
             (true, true) => self.full_ride_out.min(MAX_UNWITNESSED_RIDE_OUT),
@@ -177,7 +201,7 @@ impl Holder {
     /// The first candidates that grant. If those are too few, the present witnesses make up the
     /// number, since gossip may give up a peer that still grants.
     fn choose_witnesses(&self) -> Vec<IncarnationId> {
-        let candidates = self.candidates.iter().map(|(id, _)| id);
+        let candidates = self.candidates.iter().map(|candidate| &candidate.id);
         let mut chosen = Vec::with_capacity(WITNESSES);
         for &id in candidates.chain(&self.written.witnesses) {
             if chosen.len() < WITNESSES && self.is_granting(id) && !chosen.contains(&id) {
@@ -193,7 +217,7 @@ impl Holder {
         peer.is_some_and(|it| it.granted.is_some() && it.unanswered <= MAX_UNANSWERED_HEARTBEATS)
     }
 
-    pub fn set_candidates(&mut self, candidates: Vec<(IncarnationId, SocketAddr)>) {
+    pub fn set_candidates(&mut self, candidates: Vec<Candidate>) {
         self.candidates = candidates;
     }
 
@@ -208,13 +232,15 @@ impl Holder {
             return Vec::new();
         }
         let (mut addressed, mut granting) = (self.needed.clone(), 0);
-        for &(id, address) in &self.candidates {
+        for &Candidate { id, address, is_in_another_zone } in &self.candidates {
             if granting == WITNESSES {
                 break;
             }
             granting += usize::from(self.is_granting(id));
             addressed.insert(id);
-            self.peers.entry(id).or_insert(Peer { address, granted: None, unanswered: 0 });
+            let new = Peer { address, is_in_another_zone, granted: None, unanswered: 0 };
+            // Gossip may tell of a peer before it tells of its zone.
+            self.peers.entry(id).or_insert(new).is_in_another_zone = is_in_another_zone;
         }
         self.peers.retain(|id, _| addressed.contains(id));
         let (holder, number, ride_out) = (self.me, self.written.number, self.ride_out);

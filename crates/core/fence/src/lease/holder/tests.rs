@@ -1,6 +1,8 @@
 use super::*;
 
 const ME: IncarnationId = IncarnationId(100);
+/// The only peer in another zone.
+const ELSEWHERE: IncarnationId = IncarnationId(9);
 const RIDE_OUT: Duration = Duration::from_secs(20);
 
 fn at(ms: u64) -> Instant {
@@ -13,7 +15,8 @@ fn ids(numbers: &[u64]) -> Vec<IncarnationId> {
 
 fn offer(holder: &mut Holder, numbers: &[u64]) {
     let address = SocketAddr::from(([10, 0, 0, 1], 1));
-    holder.set_candidates(ids(numbers).into_iter().map(|id| (id, address)).collect());
+    let candidate = |id| Candidate { id, address, is_in_another_zone: id == ELSEWHERE };
+    holder.set_candidates(ids(numbers).into_iter().map(candidate).collect());
 }
 
 /// Sends a round of heartbeats, which all but the `silent` grant. Returns to whom they went.
@@ -173,4 +176,19 @@ fn a_holder_records_only_a_term_once_it_knows_that_it_is_alone_and_not_before() 
     assert_eq!(holder.begin_write(start).ride_out, MAX_UNWITNESSED_RIDE_OUT);
     holder.set_has_peers(false);
     assert_eq!(holder.begin_write(start).ride_out, TERM);
+}
+
+#[test]
+fn only_a_witness_in_another_zone_gives_the_longer_ride_out_and_it_makes_writes_no_rarer() {
+    let mut holder = Holder::new(ME, at(0), RIDE_OUT).across_zones(2 * RIDE_OUT);
+    offer(&mut holder, &[ELSEWHERE.0, 1]);
+    rounds(&mut holder, 750..=1000, &[]);
+    assert_eq!(holder.begin_write(at(1000)).ride_out, 2 * RIDE_OUT);
+    holder.on_landed(holder.last_number);
+    rounds(&mut holder, 1250..=4000, &[]);
+    assert_eq!(holder.write_due(), at(1000) + renewal_interval(RIDE_OUT));
+
+    rounds(&mut holder, 4250..=6000, &[ELSEWHERE.0]);
+    assert_eq!(holder.begin_write(at(6000)).ride_out, RIDE_OUT);
+    assert_eq!(holder.ride_out(), RIDE_OUT, "that write may have landed");
 }

@@ -45,7 +45,8 @@ impl Spaces {
         let shape = saved.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
         let disk_pages = u64::from(shape.disk_mib) * PAGES_PER_MIB;
         let disk = open(&saved.disk, disk_pages);
-        let (ride_out, has_volume) = (services.host.config.ride_out, settings.volume.is_some());
+        let (ride_out, has_volume) =
+            (services.host.config.ride_out.across_zones, settings.volume.is_some());
         let recovery =
             RecoveryPoint::new(services.env.clone(), ride_out, saved.resume.as_ref(), has_volume);
         let disk = RootDisk::new(disk, services.uploads.account(), recovery);

@@ -55,7 +55,15 @@ impl Lab {
 
     /// The same on the object store at this address, or else on a `roost bucket` of its own.
     pub async fn on_store(store: Option<String>, hosts: usize, flags: &[&str]) -> Self {
-        let mut spec = FleetSpec::new(ROOST, hosts).host_args(flags);
+        Self::of(FleetSpec::new(ROOST, hosts).host_args(flags), store).await
+    }
+
+    /// The same on a `roost bucket` of its own that has these flags.
+    pub async fn with_bucket_flags(hosts: usize, flags: &[&str]) -> Self {
+        Self::of(FleetSpec::new(ROOST, hosts).bucket_args(flags), None).await
+    }
+
+    async fn of(mut spec: FleetSpec, store: Option<String>) -> Self {
         let (bucket, address) = match store {
             Some(address) => {
                 spec.access_key_id = std::env::var("AWS_ACCESS_KEY_ID").unwrap();
