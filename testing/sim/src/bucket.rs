@@ -337,6 +337,9 @@ impl Backend for Remote {
             self.world.next_writer.lock().take().map(|next_writer| next_writer.send(writer));
         }
         self.world.oracle().put_was_sent(key, self.process);
+        if body.iter().all(|it| it.is_empty()) && roost_fence::index::Intent::parse(key).is_some() {
+            crate::cpu::charge(costs::CREATE);
+        }
         let bytes = match self.world.oracle().saves_state(key) {
             true if self.world.setup.has_linux_guests => costs::linux::COMMIT_BYTES,
             true => costs::COMMIT_BYTES,

@@ -187,6 +187,7 @@ async fn serve(
             ingress::enter(host, node, Request { call: id, name, work }, arrived).await?
         }
         Ask::Create { settings, is_named } => {
+            crate::cpu::charge(crate::costs::CREATE_CALL);
             let timeout_s = world.setup.timeout_s;
             let on_timeout = timeout_s.map(|_| OnTimeout::Delete);
             let extras = Extras { timeout_s, on_timeout, ..extras };

@@ -31,6 +31,13 @@ pub const CAPTURE: Duration = micros(1000);
 /// The guest's own process, from birth to exit.
 pub const GUEST_WAKE: Duration = micros(1700);
 
+// Creates.
+
+/// Reading the call and writing its answer, which a refusal costs too.
+pub const CREATE_CALL: Duration = micros(30);
+/// The rest, apart from its calls to the bucket: its name, its actor, its record and its row.
+pub const CREATE: Duration = micros(330);
+
 // Peers.
 
 /// Each end of a call, a forwarded request or a ping.

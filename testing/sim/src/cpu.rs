@@ -171,13 +171,20 @@ impl Drop for Thread {
 }
 
 /// A runtime's queue of ready tasks, which its threads poll in order.
-#[derive(Default)]
 pub struct Pool {
+    /// Where its threads run.
+    pub computer: Option<Computer>,
     ready: Mutex<VecDeque<Arc<Task>>>,
     has_work: Notify,
 }
 
 impl Pool {
+    /// An empty queue for these `threads`.
+    pub fn of(threads: &[Thread]) -> Self {
+        let computer = threads.first().map(|thread| thread.computer.clone());
+        Self { computer, ready: Mutex::default(), has_work: Notify::new() }
+    }
+
     pub fn push(&self, task: Arc<Task>) {
         self.ready.lock().push_back(task);
         self.has_work.notify_one();

@@ -350,7 +350,8 @@ impl Process {
         threads: impl IntoIterator<Item = Thread>,
         kernel: &Self,
     ) -> Self {
-        let pool = Arc::new(Pool::default());
+        let threads = Vec::from_iter(threads);
+        let pool = Arc::new(Pool::of(&threads));
         threads.into_iter().for_each(|thread| kernel.spawn(Box::pin(pool.clone().serve(thread))));
         self.inner.tasks.lock().pools.push(pool.clone());
         Self { pool: Some(pool), ..self.clone() }
@@ -476,6 +477,12 @@ impl Runtime for Process {
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn_aside(Box::pin(async move { work() }));
+    }
+
+    /// The caller has a core, so all are taken without it if another thread is waiting.
+    fn would_wait_for_core(&self) -> BoxFuture<'static, bool> {
+        let computer = self.pool.as_ref().and_then(|pool| pool.computer.as_ref());
+        Box::pin(std::future::ready(computer.is_some_and(|it| it.waiting() > 0)))
     }
 
     fn random(&self) -> u64 {

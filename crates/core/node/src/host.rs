@@ -16,6 +16,7 @@ use roost_types::{Env, Epoch, HostName, Name, Network, Zone};
 use tokio_util::sync::CancellationToken;
 
 use crate::absences::Absences;
+use crate::admission::cpu::CpuScheduler;
 use crate::calls::Priority;
 use crate::deliveries::Deliveries;
 use crate::event_log::EventLog;
@@ -78,6 +79,7 @@ type CountedCpu = parking_lot::Mutex<BTreeMap<Name, (Weak<dyn Guest>, u64)>>;
 pub(crate) struct Host {
     pub config: Config,
     pub parts: Parts,
+    pub cpu: Arc<CpuScheduler>,
     pub fence: Fence,
     pub gossip: Gossip,
     pub replica: Arc<Replica>,

@@ -8,7 +8,7 @@
 //! **A wake.** A request enters at any host, through [`Node::dispatch`]. `routing/router.rs` finds
 //! the machine's owner in the replica and sends the request there. On the owner, [`Node::admit`]
 //! (`machine/dispatch.rs`) finds no running guest and posts to the machine's actor. The actor waits
-//! in `admission/wake_queue.rs`, resumes the guest from its last capture in `machine/owner/wake.rs`,
+//! in `admission/cpu`, resumes the guest from its last capture in `machine/owner/wake.rs`,
 //! and gives the request a [`Permit`] to pass `machine/gate.rs`.
 //!
 //! **A failover.** The router holds requests for an owner that does not answer, and

@@ -9,7 +9,7 @@ use roost_types::{Env, IncarnationId};
 
 use crate::calls::{LatestAttempts, Peers};
 use crate::host::Host;
-use crate::liveness::{Backlog, FailureDetector, Heartbeats, Membership};
+use crate::liveness::{FailureDetector, Heartbeats, Membership};
 use crate::machine::Machines;
 use crate::ranking::{Ranking, Survey};
 use crate::replica::Replica;
@@ -27,7 +27,6 @@ pub(crate) struct LocalIncarnation {
     pub replica: Arc<Replica>,
     pub membership: Arc<Membership>,
     pub detector: Arc<FailureDetector>,
-    pub backlog: Backlog,
     pub searches: Searches,
     pub attempts: LatestAttempts,
     /// Kept here so that a new incarnation never waits behind a survey of the last one.
@@ -72,7 +71,6 @@ impl LocalIncarnation {
             }
         };
         machines.advertise();
-        let (backlog, attempts) = (Backlog::default(), LatestAttempts::new());
         Arc::new(Self {
             last_survey: Default::default(),
             host,
@@ -83,9 +81,8 @@ impl LocalIncarnation {
             replica,
             membership,
             detector,
-            backlog,
             searches: Searches::default(),
-            attempts,
+            attempts: LatestAttempts::new(),
             machines,
         })
     }

@@ -15,6 +15,7 @@ use roost_types::{Code, HostName, IncarnationId, Instant, LogName, Name, Result,
 
 use crate::absences::Absences;
 use crate::admission::Access;
+use crate::admission::cpu::CpuScheduler;
 use crate::api::Node;
 use crate::calls::RouteError;
 use crate::deliveries::Deliveries;
@@ -55,6 +56,11 @@ impl Node {
         let host = Arc::new(Host {
             deliveries: Deliveries::new(env.clone(), fence.clone(), events.clone()),
             absences: Absences::new(config.address, &parts, gossip.clone(), fence.clone()),
+            cpu: CpuScheduler::start(
+                env.clone(),
+                config.starts_at_once,
+                config.linux_starts_at_once,
+            ),
             events,
             config,
             parts,

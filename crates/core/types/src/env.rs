@@ -76,6 +76,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn now(&self) -> Instant;
     /// Completes once the steady clock has reached `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    /// How late that may be, though nothing else is running.
+    fn timer_slack(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Runs a task in the background.
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs a task that computes a good deal, if possible where it holds up no request.
@@ -91,6 +95,10 @@ pub trait Runtime: Send + Sync + 'static {
     /// The same for a client's work, if possible on threads that no guest waits for.
     fn offload_for_client(&self, work: Box<dyn FnOnce() + Send>) {
         self.offload(work);
+    }
+    /// Whether a thread that wanted to compute now would have to wait for a core.
+    fn would_wait_for_core(&self) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(false))
     }
     /// A random number, unpredictable outside the simulator.
     fn random(&self) -> u64;
@@ -193,6 +201,11 @@ impl Env {
     /// Completes once the steady clock has reached `deadline`.
     pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         self.runtime.sleep_until(deadline)
+    }
+
+    /// How late a timer may be, though nothing else is running.
+    pub fn timer_slack(&self) -> Duration {
+        self.runtime.timer_slack()
     }
 
     /// Completes after `duration`.
@@ -335,6 +348,11 @@ impl Env {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         self.runtime.offload_for_client(Box::new(move || drop(sender.send(work()))));
         output_of(receiver).await
+    }
+
+    /// Whether a thread that wanted to compute now would have to wait for a core.
+    pub fn would_wait_for_core(&self) -> BoxFuture<'static, bool> {
+        self.runtime.would_wait_for_core()
     }
 
     /// A random number.

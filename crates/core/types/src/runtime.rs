@@ -52,6 +52,11 @@ impl Runtime for SystemRuntime {
         Box::pin(steady_clock::sleep_until(deadline, steady_clock::now))
     }
 
+    /// Tokio rounds up to a millisecond twice: the deadline, and its wait for that.
+    fn timer_slack(&self) -> Duration {
+        Duration::from_millis(2)
+    }
+
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.main.spawn(task);
     }
@@ -70,6 +75,17 @@ impl Runtime for SystemRuntime {
 
     fn offload_for_client(&self, work: Box<dyn FnOnce() + Send>) {
         self.for_clients.spawn_blocking(work);
+    }
+
+    /// Linux lets a thread that wakes go ahead of busy ones, so a timer is prompt on a full computer.
+    /// A thread that then yields gets its core back at once only if no other wants it.
+    fn would_wait_for_core(&self) -> BoxFuture<'static, bool> {
+        let began = std::time::Instant::now();
+        let waited = self.aside.spawn_blocking(move || {
+            std::thread::yield_now();
+            began.elapsed() > Duration::from_micros(500)
+        });
+        Box::pin(async { waited.await.unwrap_or(false) })
     }
 
     fn random(&self) -> u64 {

@@ -22,7 +22,8 @@ const OVERLOAD_CALLS: usize = 32;
 /// A try at a birth keeps its name busy for many more round trips than a commit does.
 const BIRTH_WEIGHT: usize = 6;
 
-/// A measured run looks for the cause of an effect among only so many of the latest calls.
+/// A measured run looks for the causes of an effect among so many of the latest calls, and goes further
+/// back only as far as it must to find one.
 const MEASURED_SUSPECTS: usize = 2000;
 
 /// Names one attempt at a call.
@@ -228,13 +229,16 @@ impl Oracle {
     }
 
     pub(super) fn effect(&mut self, name: &Name, effect: Effect) {
-        let mut attempts = self.ledger.attempts.iter().enumerate();
-        if self.is_measured {
-            let older = attempts.len().checked_sub(MEASURED_SUSPECTS);
-            older.and_then(|count| attempts.nth(count));
+        let count = self.ledger.attempts.len();
+        let recent = if self.is_measured { count.saturating_sub(MEASURED_SUSPECTS) } else { 0 };
+        let is_suspect = |&index: &usize| {
+            let attempt = &self.ledger.attempts[index];
+            attempt.is_open() && self.explains(attempt, name, &effect)
+        };
+        let mut suspects = Vec::from_iter((recent..count).filter(is_suspect).map(CallId));
+        if suspects.is_empty() {
+            suspects.extend((0..recent).rfind(is_suspect).map(CallId));
         }
-        let suspects = attempts.filter(|(_, it)| it.is_open() && self.explains(it, name, &effect));
-        let suspects: Vec<_> = suspects.map(|(index, _)| CallId(index)).collect();
         let (label, promise) = match &effect {
             Effect::Born { parent: Some(_), .. } => ("forks", "fork"),
             Effect::Born { .. } => ("creates", "deleted-stays"),
@@ -251,14 +255,11 @@ impl Oracle {
     fn explains(&self, attempt: &Attempt, name: &Name, effect: &Effect) -> bool {
         let call = &attempt.call;
         match (&call.ask, effect) {
-            (
-                Ask::Create { settings: asked, is_named },
-                Effect::Born { settings, parent, saved },
-            ) => {
+            (Ask::Create { is_named: true, .. }, _) if call.name != *name => false,
+            (Ask::Create { settings: asked, .. }, Effect::Born { settings, parent, saved }) => {
                 let volume = asked.volume.as_ref().map(|it| it.within(call.project.as_ref()));
                 let asked = &Settings { volume, ..asked.clone() };
-                (!is_named || call.name == *name)
-                    && (asked, parent, *saved) == (settings, &None, Saved::default())
+                (asked, parent, *saved) == (settings, &None, Saved::default())
             }
             (Ask::Fork { child, checkpoint }, Effect::Born { settings, parent, saved }) => {
                 (child, &call.copy) == (name, &settings.volume.as_ref().map(Name::unqualified))

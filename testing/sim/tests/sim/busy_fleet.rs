@@ -25,9 +25,25 @@ fn the_peak_load_keeps_the_cores_about_60_percent_busy_and_is_all_served() {
     assert!(report.all_p99 < seconds(1));
 }
 
+/// Twelve cold restores need 10 s of CPU, and the fleet has three or four cores to spare.
 #[test]
-fn a_killed_host_of_a_busy_fleet_leaves_no_request_unserved() {
-    assert_eq!(run(Fault::Kill, 0).unserved, 0);
+fn a_killed_hosts_machines_answer_within_seconds_in_a_busy_fleet_and_hold_up_few_others() {
+    let report = run(Fault::Kill, 0);
+    assert_eq!(report.unserved, 0);
+    assert!(report.victims_p99 < seconds(7) && report.others_p99 < seconds(2));
+}
+
+#[test]
+fn a_silent_zone_of_a_busy_fleet_leaves_no_request_unserved() {
+    assert_eq!(run(Fault::LoseComputer, 0).unserved, 0);
+}
+
+/// P851. Its 24 cold restores need 20 s of CPU, and the other zones have under three cores to spare.
+#[test]
+#[should_panic(expected = "the lost machines answered late")]
+fn known_bug_a_silent_zones_emulated_machines_answer_within_ten_seconds_in_a_busy_fleet() {
+    let report = run(Fault::LoseComputer, 0);
+    assert!(report.victims_p99 < seconds(10), "the lost machines answered late");
 }
 
 /// P1860.

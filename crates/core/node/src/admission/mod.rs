@@ -3,10 +3,7 @@
 //! | module | decides | scarce thing |
 //! | --- | --- | --- |
 //! | `request` | whether a request's token lets it reach a machine | |
-//! | `wake_queue` | when a guest may start, thaw or go to sleep, and which requests an overloaded host sheds | CPU |
-//! | `start_places` | how many Linux guests may be starting | CPU |
-//! | `rescue_turns` | how many of those may be a lost host's | CPU |
-//! | `rescue_pace` | how closely a lost host's takeovers, and its probes' starts, follow each other | CPU |
+//! | `cpu` | when a guest may thaw, start or go to sleep, when a takeover, a create or a move may begin, and what an overloaded host refuses | CPU |
 //! | `guest_queue` | which of the requests that wait for a busy guest are refused early | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
@@ -18,17 +15,14 @@
 //! root disks use up the link to it, and [`crate::uploads`] admits those.
 
 mod commit_queue;
+pub(crate) mod cpu;
 mod growth;
 mod guest_connections;
 mod guest_memory;
 mod guest_queue;
 mod request;
-mod rescue_pace;
-mod rescue_turns;
 mod spare_slots;
-mod start_places;
 mod wake_history;
-mod wake_queue;
 
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
 pub(crate) use growth::Growth;
@@ -36,9 +30,5 @@ pub use guest_connections::GuestConnections;
 pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections, refuse_start};
 pub use guest_queue::{GuestQueue, QueueTicket};
 pub use request::{Access, Credential};
-pub(crate) use rescue_pace::RescuePace;
-pub(crate) use rescue_turns::RescueTurns;
 pub(crate) use spare_slots::{FleetSlots, OrphanCount};
-pub(crate) use start_places::{StartPlaces, until_start_is_idle};
 pub(crate) use wake_history::WakeHistory;
-pub(crate) use wake_queue::{ExpiringPermit, WakeQueue};

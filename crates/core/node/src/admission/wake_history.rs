@@ -1,5 +1,7 @@
 //! How often a machine has been woken, and so what its paused guest is worth.
 
+use std::time::Duration;
+
 use roost_types::Instant;
 
 use crate::tuning::admission::WAKE_DECAY_TIME;
@@ -14,6 +16,11 @@ pub(crate) struct WakeHistory {
 impl WakeHistory {
     pub fn has_wakes(&self) -> bool {
         self.wakes > 0.0
+    }
+
+    /// For how long the machine has slept, if it has run on this host.
+    pub fn asleep_for(&self, now: Instant) -> Option<Duration> {
+        self.asleep_since.map(|since| now - since)
     }
 
     pub fn note_sleep(&mut self, now: Instant) {
@@ -37,8 +44,6 @@ impl WakeHistory {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use rand::rngs::Xoshiro256PlusPlus;
     use rand::{RngExt, SeedableRng};
 

@@ -16,6 +16,7 @@ use super::placement::Placed;
 use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
+use crate::admission::cpu::Job;
 use crate::calls::{Create, Detail, Forked};
 use crate::replica::name_taken;
 use crate::tuning::api::PLACE_WITHIN;
@@ -120,6 +121,7 @@ impl Node {
         extras: &Extras,
     ) -> Result<MachineInfo> {
         settings.validate()?;
+        self.check_room_to_create()?;
         if let Some(volume) = &mut settings.volume {
             *volume = self.stored_name(volume)?;
             self.project.as_ref().map_or_else(|| volume.validate_unqualified(), |_| Ok(()))?;
@@ -130,6 +132,11 @@ impl Node {
             self.start_from_image(&settings, naming.build, self.deadline()).await?.unzip();
         let create = Create { image, ..naming.create(settings, profile, forked) };
         Ok(self.place_under_a_name(naming, create, self.deadline()).await?.0)
+    }
+
+    /// Refuses a create or a fork at once, while this host has more of its project's than it can make.
+    fn check_room_to_create(&self) -> Result<()> {
+        self.host.cpu.check(&Job::create(self.project.clone(), self.env().now(), self.deadline()))
     }
 
     /// Replaces a final refusal with the first answer, if the request is a repeat and what it made
@@ -165,6 +172,7 @@ impl Node {
         if let Some(volume) = &extras.volume {
             volume.validate_unqualified()?;
         }
+        self.check_room_to_create()?;
         let what = ("fork", parent.name, &checkpoint, extras);
         let naming = Naming { life: extras.life, ..self.naming(name, idempotency_key, &what)? };
         let (child, epoch, _) = self.fork_or_find(&naming, parent, checkpoint, extras).await?;

@@ -1,4 +1,4 @@
-//! Which of the other hosts are alive, and what becomes of calls while that is in doubt.
+//! Which of the other hosts are alive.
 //!
 //! | module | is |
 //! | --- | --- |
@@ -6,16 +6,13 @@
 //! | `witnesses` | which peers should watch a lease |
 //! | `heartbeats`, `message` | the heartbeats and grants that keep this host's lease, and its peers' |
 //! | `failure_detector` | which peers are suspected, and what their observers say of them |
-//! | `backlog` | the calls that wait for a dead host, and the rate at which they are released |
 
-mod backlog;
 mod failure_detector;
 mod heartbeats;
 mod membership;
 mod message;
 mod witnesses;
 
-pub(crate) use backlog::{Backlog, BacklogEntry};
 pub(crate) use failure_detector::FailureDetector;
 pub(crate) use heartbeats::Heartbeats;
 pub(crate) use membership::Membership;

@@ -12,7 +12,7 @@ use crate::tuning::background::PRESSURE_STEP;
 impl Machines {
     /// Measures the host, and tells the fleet if much has changed.
     pub fn sample_condition(&self) {
-        let (summary, cpu) = (self.summary(), 0.0_f32);
+        let (summary, cpu) = (self.summary(), self.host.cpu.pressure());
         let slots = (summary.machines as f32 / summary.slots.max(1) as f32).min(1.0);
         let resources = [("cpu", cpu), ("memory", self.guest_memory.pressure()), ("slots", slots)];
         for (resource, pressure) in resources {

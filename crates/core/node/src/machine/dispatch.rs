@@ -14,6 +14,7 @@ use super::message::{Envelope, Message, Preconditions, unsynced};
 use super::restore_checks::Checked;
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
+use crate::admission::cpu::{CpuPermit, Job};
 use crate::calls::{Answer, Command, Force, Priority, Report, RouteError};
 
 impl Machines {
@@ -36,7 +37,7 @@ impl Machines {
             // more.
             let permit = permit?;
             let is_quiet = || gate.is_quiet(arrived);
-            self.wake_queue.check_request(arrived, is_quiet).map_err(RouteError::Failed)?;
+            self.host.cpu.check_request(arrived, is_quiet).map_err(RouteError::Failed)?;
             return Ok(permit);
         }
         self.refuse_other_projects(name, access.credential.project(), |it| {
@@ -77,8 +78,20 @@ impl Machines {
         self.refuse_other_projects(name, preconditions.project, |_| false)?;
         let _unanswered =
             (command.priority() > Priority::Ordinary).then(|| self.unanswered.token());
+        let _cpu = self.admit_if_create(&command, deadline).await?;
         let checked = self.check_ahead(name, &command, preconditions, deadline).await?;
         self.deliver(name, command, preconditions, deadline, lease, checked).await
+    }
+
+    /// A create waits for the CPU before it has an actor, so that neither its wait nor its refusal costs one.
+    async fn admit_if_create(
+        &self,
+        command: &Command,
+        deadline: Instant,
+    ) -> Result<Option<CpuPermit>, RouteError> {
+        let Command::Create(offer) = command else { return Ok(None) };
+        let job = Job::create(offer.create.profile.project.clone(), self.env.now(), deadline);
+        self.host.cpu.admit(job).await.map(Some).map_err(RouteError::Failed)
     }
 
     /// Posts a command that has arrived under `lease`, and waits for its outcome.

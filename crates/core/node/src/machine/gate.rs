@@ -20,7 +20,8 @@ use tokio_util::sync::CancellationToken;
 use super::disks::Spaces;
 use super::ownership::{Claim, ClaimWatch, Ownership};
 use super::suspension::Suspension;
-use crate::admission::{Access, ExpiringPermit};
+use crate::admission::Access;
+use crate::admission::cpu::CpuPermit;
 use crate::calls::RouteError;
 use crate::tuning::admission::QUIET_AFTER;
 use crate::tuning::machine::{
@@ -106,7 +107,7 @@ struct Activity {
     /// The same, without the guest's own work.
     last_wanted: Instant,
     /// What admission control gave the wake, until the guest has done what it was woken for.
-    wake_permit: Option<ExpiringPermit>,
+    wake_permit: Option<roost_types::Task>,
 }
 
 impl RequestGate {
@@ -115,11 +116,11 @@ impl RequestGate {
         ownership: Arc<Ownership>,
         spaces: Spaces,
         start: Start,
-        wake_permit: Option<ExpiringPermit>,
+        permit: Option<CpuPermit>,
         holding: Option<&Self>,
     ) -> Arc<Self> {
         let opened = ownership.env.now();
-        wake_permit.iter().for_each(|permit| permit.follow(&guest));
+        let wake_permit = permit.and_then(|it| it.while_working(&guest));
         let (are_answers_held, reopened, activity, left, closed) =
             holding.map_or_else(Default::default, |it| {
                 (

@@ -22,10 +22,7 @@ use super::restore_checks::Checks;
 use super::services::Services;
 use super::status::{Status, StatusBoard};
 use super::superseded::Shelf;
-use crate::admission::{
-    CommitQueue, FleetSlots, GuestMemory, HostCommits, OrphanCount, RescuePace, RescueTurns,
-    StartPlaces, WakeQueue,
-};
+use crate::admission::{CommitQueue, FleetSlots, GuestMemory, HostCommits, OrphanCount};
 use crate::calls::RouteError;
 use crate::host::Host;
 use crate::liveness::FailureDetector;
@@ -60,12 +57,6 @@ pub(crate) struct Machines {
     pub(super) inner: Mutex<Inner>,
     /// The last incarnation that saved its machines and resigned.
     given_up: Mutex<Option<IncarnationId>>,
-    pub(super) wake_queue: Arc<WakeQueue>,
-    /// Bounds the Linux starts that are under way, which may outlast their permits from the queue
-    /// of wakes.
-    pub(super) linux_starts: StartPlaces,
-    pub(super) rescue_turns: RescueTurns,
-    pub(super) rescue_pace: RescuePace,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
     /// When this host's moves began to wait for their takers to fetch ahead.
@@ -190,13 +181,6 @@ impl Machines {
             commits: HostCommits::default(),
             fetching_ahead_since: Mutex::default(),
             movers: TaskTracker::new(),
-            wake_queue: WakeQueue::new(
-                host.config.starts_at_once,
-                host.config.linux_starts_at_once,
-            ),
-            rescue_pace: RescuePace::default(),
-            rescue_turns: RescueTurns::new(host.config.linux_starts_at_once),
-            linux_starts: StartPlaces::new(host.config.linux_starts_at_once),
             guest_memory: GuestMemory::new(host.parts.env.clone(), host.config.paused_bytes),
             host,
         }

@@ -17,6 +17,7 @@ use super::message::Message;
 use super::table::{Machines, Slot};
 use super::{sealed, superseded};
 use crate::absences::host_is_away;
+use crate::admission::cpu::{Class as JobClass, Cost, Job, takeover_deadline};
 use crate::admission::refuse_start;
 use crate::calls::{Answer, Call, Command, Detail, RouteError};
 use crate::tuning::admission::MAX_TAKEOVER_PERMIT_TIME;
@@ -66,16 +67,14 @@ impl ActorContext {
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
     }
 
-    /// Waits for this machine's turn, if its host is lost and this host's own machines are waking.
-    async fn keep_rescue_pace(&self, log: &Log, deadline: Instant) {
+    /// Waits until this host's CPU has time for the takeover, if the machine's host is lost.
+    async fn await_cpu_for_takeover(&self, log: &Log, deadline: Instant) {
         let (machines, gossip) = (&self.machines, self.machines.gossip());
         let owner = gossip.get(log.name()).and_then(|row| row.machine()?.owner);
         let Some(owner) = owner.filter(|&owner| gossip.has_ended(owner)) else { return };
-        if machines.rescue_turns.gives_way(machines.env.now()) {
-            let missed = gossip.missed_at(owner);
-            let call = machines.host.parts.bucket.limiter().call_latency();
-            machines.rescue_pace.before_takeover(&machines.env, missed, deadline, call).await;
-        }
+        let call = machines.host.parts.bucket.limiter().call_latency();
+        let by = takeover_deadline(machines.env.now(), gossip.missed_at(owner), deadline, call);
+        drop(machines.host.cpu.admit(Job::new(JobClass::Takeover, Cost::Calls, by)).await);
     }
 
     pub(super) async fn take_over_when_admitted(
@@ -88,7 +87,7 @@ impl ActorContext {
             return self.take_over(log, message, needs_slot).await;
         };
         let machines = self.machines.clone();
-        let turn = self.keep_rescue_pace(log, access.deadline);
+        let turn = self.await_cpu_for_takeover(log, access.deadline);
         let admitted =
             machines.host.parts.bucket.limiter().admit_after(turn, Work::Takeover, 1).await;
         let permit = admitted.map_err(|why| RouteError::Failed(Code::Overloaded.because(why)))?;

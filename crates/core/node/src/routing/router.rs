@@ -10,7 +10,7 @@
 //!     ▲  │                    ├─► BackingOff ─────────────────────────────┤
 //!     │  │                    ├─► AwaitingOwnLease ─► BackingOff ─────────┤
 //!     │  │                    └─► AwaitingReplacedOwner ──────────────────┤
-//!     │  ├─► AwaitingVerdict, AwaitingRelease, AwaitingSlot ──────────────┤
+//!     │  ├─► AwaitingVerdict, AwaitingSlot ───────────────────────────────┤
 //!     │  └─► AwaitingSearch ──────────────────────────────────────────────┤
 //!     └───────────────────────────────────────────────────────────────────┘
 //! ```
@@ -23,7 +23,6 @@ use roost_types::{
 use super::reachability::Reach;
 use super::view::View;
 use crate::calls::{Route, RouteError};
-use crate::liveness::BacklogEntry;
 use crate::tuning::routing::{
     ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, FAILOVER_TAKES, FIRST_BACKOFF, HOLD_THROUGH_LAPSE,
     LONGEST_BACKOFF,
@@ -47,9 +46,6 @@ pub(super) enum State {
     /// sent to a dead host may have to be refused as perhaps done, while one that waits can still
     /// be served.
     AwaitingVerdict,
-    /// Its release from the backlog of calls that waited for an owner whose lease has now ended. It
-    /// keeps its entry meanwhile, so that later calls count it as ahead of them.
-    AwaitingRelease(BacklogEntry),
     /// A host that can take the machine, which has no owner.
     AwaitingSlot,
     /// The end of the lease of an `owner` at whose address another incarnation has answered. That
@@ -112,8 +108,6 @@ pub(super) struct Router {
     deadline: Instant,
     state: State,
     location: Location,
-    /// The call's place among those that wait for the lease of a missing owner to end.
-    backlog_entry: Option<BacklogEntry>,
     takeover: Takeover,
     setbacks: Setbacks,
 }
@@ -197,7 +191,6 @@ impl Router {
             deadline,
             state: State::Idle,
             location: Location::default(),
-            backlog_entry: None,
             takeover: Takeover { needs_slot, ..Takeover::default() },
             setbacks: Setbacks::default(),
         }
@@ -258,10 +251,6 @@ impl Router {
                 self.await_replaced_owner(view, owner, until)
             }
             (State::AwaitingOwnLease, Event::Ready) => self.pause(view, State::BackingOff),
-            (State::AwaitingRelease(entry), Event::Ready) => {
-                drop(entry);
-                self.choose(view)
-            }
             (State::BackingOff, Event::Ready) => START_OVER,
             (
                 State::Idle
@@ -278,12 +267,6 @@ impl Router {
     /// Decides afresh where the call should go.
     fn choose(&mut self, view: &impl View) -> Transition {
         let (now, name) = (view.now(), &self.log.name);
-        if let Some(backlog_entry) =
-            self.backlog_entry.take_if(|backlog_entry| view.has_ended(backlog_entry.owner))
-        {
-            let release = self.deadline.min(now + backlog_entry.delay(now));
-            return (State::AwaitingRelease(backlog_entry), Action::Sleep(release));
-        }
         if view.owns(name) {
             return attempt(Hop::Here);
         }
@@ -464,7 +447,6 @@ impl Router {
                 if row.machine().is_some_and(|machine| machine.owner == Some(owner)) =>
             {
                 view.suspect(owner);
-                self.hold(view, owner);
                 let until = self.deadline.min(view.now() + ASK_BUCKET_EVERY);
                 return self.await_replaced_owner(view, owner, until);
             }
@@ -483,17 +465,13 @@ impl Router {
                 self.takeover.declined.push(to.incarnation);
                 return START_OVER;
             }
-            (RouteError::Unreachable | RouteError::Unanswered, Hop::Owner(route)) => {
-                self.hold(view, route.incarnation);
-            }
-            (RouteError::Unreachable | RouteError::Unanswered, Hop::Here) => {}
+            (RouteError::Unreachable | RouteError::Unanswered, Hop::Owner(_) | Hop::Here) => {}
         }
         self.pause(view, State::BackingOff)
     }
 
-    fn await_verdict(&mut self, view: &impl View, owner: IncarnationId) -> Transition {
+    fn await_verdict(&self, view: &impl View, owner: IncarnationId) -> Transition {
         view.suspect(owner);
-        self.hold(view, owner);
         (State::AwaitingVerdict, Action::AwaitNews(owner))
     }
 
@@ -507,13 +485,6 @@ impl Router {
             (State::AwaitingReplacedOwner { owner, until }, Action::AwaitNews(owner))
         } else {
             START_OVER
-        }
-    }
-
-    fn hold(&mut self, view: &impl View, owner: IncarnationId) {
-        // A call that was in the dead host's hands until its lease ended has waited enough.
-        if !view.has_ended(owner) {
-            self.backlog_entry.get_or_insert_with(|| view.hold(owner));
         }
     }
 

@@ -14,7 +14,6 @@ use super::reachability::Reach;
 use super::router::{Action, Event, Hop, Router, State};
 use super::view::{Liveness, View};
 use crate::calls::{Route, RouteError};
-use crate::liveness::{Backlog, BacklogEntry};
 use crate::tuning::routing::{ASK_BUCKET_EVERY, AWAIT_SLOT_FOR, HOLD_THROUGH_LAPSE};
 
 const ME: u64 = 1;
@@ -54,7 +53,6 @@ struct Fleet {
     takers: Vec<Incarnation>,
     may_look_up: bool,
     is_flooded: bool,
-    backlog: Backlog,
     suspected: Cell<Option<IncarnationId>>,
 }
 
@@ -75,7 +73,6 @@ fn fleet() -> (Fleet, Router) {
         takers: vec![incarnation(THIRD), incarnation(ME)],
         may_look_up: true,
         is_flooded: false,
-        backlog: Backlog::default(),
         suspected: Cell::default(),
     };
     (fleet, Router::new(&vole(), Instant::default() + REQUEST_DEADLINE, true))
@@ -114,9 +111,6 @@ impl View for Fleet {
     }
     fn why_no_taker(&self, _: &Name, missed_one: bool) -> &'static str {
         if missed_one { "unreachable" } else { "full" }
-    }
-    fn hold(&self, owner: IncarnationId) -> BacklogEntry {
-        self.backlog.hold(owner, self.now)
     }
     fn spend_fleet_lookup(&self) -> bool {
         self.may_look_up
@@ -291,16 +285,13 @@ fn a_call_for_a_missing_owner_makes_no_attempt_until_a_search_has_found_a_way() 
 }
 
 #[test]
-fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_for_its_turn() {
+fn a_call_for_a_silent_owner_waits_for_the_verdict_and_then_goes_to_a_taker() {
     let (mut fleet, mut router) = fleet();
-    let _earlier = fleet.hold(IncarnationId(OWNER));
     fleet.is_silent = true;
     router.next(&fleet, Event::Ready);
     assert_eq!(*router.state(), State::AwaitingVerdict);
     assert_eq!(fleet.suspected.get(), Some(IncarnationId(OWNER)));
     fleet.ended.push(IncarnationId(OWNER));
-    assert!(matches!(router.next(&fleet, Event::Ready), Action::Sleep(until) if until > fleet.now));
-    assert!(matches!(router.state(), State::AwaitingRelease(_)));
     assert_eq!(router.next(&fleet, Event::Ready), to_taker(THIRD));
 }
 

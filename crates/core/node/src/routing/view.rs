@@ -9,7 +9,6 @@ use roost_types::{Incarnation, IncarnationId, Instant, LogName, Name, Result, Ro
 use super::reachability::Reach;
 use super::search;
 use crate::calls::Route;
-use crate::liveness::BacklogEntry;
 use crate::local::LocalIncarnation;
 use crate::standing::Standing;
 
@@ -53,9 +52,6 @@ pub(super) trait View: Liveness {
 
     /// Why there is no taker, for the client. `missed_one` says that a taker could not be reached.
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str;
-
-    /// Enters the backlog of the calls that wait for the lease of `owner` to end.
-    fn hold(&self, owner: IncarnationId) -> BacklogEntry;
 
     /// Spends this host's share of the lookups that the whole fleet may make, if any is left.
     fn spend_fleet_lookup(&self) -> bool;
@@ -149,10 +145,6 @@ impl View for HostView<'_> {
 
     fn why_no_taker(&self, name: &Name, missed_one: bool) -> &'static str {
         self.0.ranking().why_no_taker(name, missed_one)
-    }
-
-    fn hold(&self, owner: IncarnationId) -> BacklogEntry {
-        self.0.backlog.hold(owner, self.now())
     }
 
     fn spend_fleet_lookup(&self) -> bool {

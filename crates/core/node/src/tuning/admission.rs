@@ -7,14 +7,14 @@ use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter}
 
 use super::machine::{COMMIT_AT_PAGES, FLUSH_AFTER};
 
-// The queue of wakes.
+// The scheduler of the CPU.
 
 /// How often the queue's length is sampled.
 pub const QUEUE_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// A host is overloaded if its queue has not shrunk in this many samples in a row. It counts as
 /// overloaded for as many intervals after its last refusal.
 pub const STANDING_QUEUE_SAMPLES: u8 = 3;
-/// How long a wake may wait in the queue of an overloaded host.
+/// How long a job may wait in the queue of an overloaded host, unless such jobs take long themselves.
 pub const TARGET_WAIT: Duration = Duration::from_millis(50);
 /// Chance alone does not make the queue longer than this, so a longer queue is a burst.
 pub const BURST_QUEUE_LENGTH: usize = 32;
@@ -24,37 +24,33 @@ pub const SHEDDING_WINDOW: u32 = 64;
 /// For each guest that may start at once, this many requests a second are never shed. So few
 /// cannot be what delays the wakes.
 pub const EXEMPT_REQUESTS_PER_S_PER_PERMIT: u32 = 400;
-/// For how long a Linux guest that has not answered yet keeps its permit in any case, for a thaw and
-/// for a start. A guest that takes longer may be waiting for something else, and must not keep
-/// others from waking.
-pub const THAW_PERMIT_TIME: Duration = Duration::from_millis(100);
-pub const START_PERMIT_TIME: Duration = Duration::from_millis(1500);
-/// After that it keeps the permit while it uses [`WORKING_CPU_TIME`] in each interval, up to
-/// [`MAX_PERMIT_TIME`]. The kernel counts CPU time in ticks of 10 ms, and an idle guest may get one.
-pub const PERMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-pub const WORKING_CPU_TIME: Duration = Duration::from_millis(20);
+/// A Linux guest that has not answered yet gives up its place once it has used next to no CPU for this
+/// long, and in any case after [`MAX_PERMIT_TIME`]. One that is still starting has longer.
+pub const WORK_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 pub const MAX_PERMIT_TIME: Duration = Duration::from_secs(3);
-/// A Linux guest that is starting gives up its place if it uses less CPU than this in this long.
-pub const WORKING_START_CPU_TIME: Duration = Duration::from_millis(100);
 pub const IDLE_START_AFTER: Duration = Duration::from_secs(2);
-/// For so long after another machine's wake, a rescued machine's start counts as so many. It keeps
-/// about two cores busy, one with its guest and one with what it reads, so rescues get half
-/// of the cores. Two may start at once in any case, since a slow bucket leaves the cores idle.
+/// How often a host that has work finds out whether a core is free, and the time over which its
+/// pressure is an average of that.
+pub const CORE_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+pub const PRESSURE_AVERAGE: Duration = Duration::from_secs(2);
+/// Work that can wait does so while this share of the latest probes found no free core.
+pub const SHORT_OF_CORES: f32 = 0.6;
+/// The longest that an idle Linux guest's sleep waits for that to pass.
+pub const MAX_SLEEP_DELAY: Duration = Duration::from_secs(8);
+/// How often paced jobs get credit.
+pub const PACE_TICK: Duration = Duration::from_millis(10);
+/// First guesses, which a pace corrects: the CPU time of a create, and of a takeover or a probe's rescue.
+pub const CREATE_THREAD_TIME: Duration = Duration::from_micros(500);
+pub const RESCUE_THREAD_TIME: Duration = Duration::from_millis(5);
+/// Rescues give way to the host's own machines for so long after one of those has woken.
 pub const GIVE_WAY_FOR: Duration = Duration::from_secs(3);
-pub const PLACES_PER_RESCUE: usize = 8;
-/// Meanwhile takeovers for requests are this far apart, and so are rescued probes' starts.
-pub const RESCUE_GAP: Duration = Duration::from_millis(20);
-/// They come closer if a machine would not answer by its request's deadline, or this long after
+/// They hurry if a machine would not answer by its request's deadline, or this long after
 /// gossip first missed its host. The rest of a failover's time may have passed before that.
 pub const MISSED_TO_ANSWER: Duration = fraction(PROMISED_WAIT, 17, 20);
 /// A takeover and its cold wake are this many calls to the bucket in a row.
 pub const CALLS_PER_RESCUE: u32 = 6;
-/// How long before the answer is due a takeover begins at the latest, if those calls are quick.
-pub const RESERVED_FOR_TAKEOVER: Duration = LONGEST_PACED_START.saturating_mul(2);
-/// The longest that a start waits for its gap.
+/// The longest that a rescued machine's start gives way.
 pub const LONGEST_PACED_START: Duration = Duration::from_secs(1);
-/// For how long an idle Linux guest waits for a permit to go to sleep, and then keeps it.
-pub const SLEEP_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// An overloaded host sheds no request for a machine whose requests are this far apart.
 pub const QUIET_AFTER: Duration = Duration::from_millis(250);
 

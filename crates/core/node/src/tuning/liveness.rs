@@ -79,10 +79,3 @@ pub const RELAYED_RENEWALS: usize = 256;
 /// How many other calls it makes for them at once. A call counts once for every so many bytes.
 pub const RELAYED_CALLS: u32 = 256;
 pub const RELAYED_CALL_BYTES: u64 = 256 << 10;
-
-// Releasing the calls that waited for a dead host.
-
-/// About what a call costs its new host, if one in ten wakes a machine, with time to spare.
-pub const RELEASE_GAP: Duration = Duration::from_millis(4);
-/// Calls that have already waited a term are released this many times closer together.
-pub const RELEASE_SPEEDUP: u32 = 10;

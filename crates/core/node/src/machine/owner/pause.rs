@@ -7,15 +7,14 @@
 use std::sync::Arc;
 
 use roost_fence::record::Resume;
-use roost_types::Drivers;
 
 use super::roll_back::Loss;
 use super::{Guest, Owner};
-use crate::admission::{ExpiringPermit, holds_connections};
+use crate::admission::cpu::Class;
+use crate::admission::holds_connections;
 use crate::calls::RouteError;
 use crate::machine::gate::{RequestGate, Start};
 use crate::machine::phase::{Phase, StartStep, WakeFor};
-use crate::tuning::admission::THAW_PERMIT_TIME;
 use crate::tuning::machine::{FREEZE_TIMEOUT, START_TIMEOUT, THAW_TIMEOUT};
 
 impl Owner<'_> {
@@ -45,7 +44,7 @@ impl Owner<'_> {
     ) -> Result<Option<Arc<RequestGate>>, RouteError> {
         let Guest::Paused { paused, resume, .. } = &self.guest else { return Ok(None) };
         let phase = Phase::Starting(why, StartStep::Thawing);
-        let permit = self.step(phase.clone(), self.admit_thaw()).await??;
+        let permit = self.step(phase.clone(), self.admit_wake(Class::Thaw)).await??;
         // The machine has nothing unsaved during that wait, so its host may have gone on to leave.
         self.check_may_wake()?;
         if !paused.withdraw() {
@@ -67,7 +66,7 @@ impl Owner<'_> {
         };
         let has_thawed = self.step(phase, thawing).await;
         if matches!(has_thawed, Ok(true)) {
-            return Ok(Some(self.open_gate(guest, why, Start::Thawed, permit)));
+            return Ok(Some(self.open_gate(guest, why, Start::Thawed, Some(permit))));
         }
         metrics::counter!("roost_thaws_failed_total").increment(1);
         self.drop_paused_guest().await;
@@ -79,16 +78,6 @@ impl Owner<'_> {
             return Err(RouteError::Moved(None));
         }
         Ok(None)
-    }
-
-    /// Waits until admission control allows a thaw. A probe's costs no more than a request.
-    async fn admit_thaw(&self) -> Result<Option<ExpiringPermit>, RouteError> {
-        let (machines, needs) = (&self.context.machines, self.settings().needs());
-        if needs == Drivers::NONE {
-            return Ok(None);
-        }
-        let permit = machines.wake_queue.admit(&machines.env, needs).await;
-        Ok(Some(permit.map_err(RouteError::Failed)?.expiring_after(THAW_PERMIT_TIME)))
     }
 
     /// Ends the paused guest, if there is one, and so leaves the machine asleep.

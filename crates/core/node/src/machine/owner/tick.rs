@@ -3,16 +3,16 @@
 use std::ops::ControlFlow::Continue;
 use std::time::Duration;
 
-use roost_types::{Drivers, Instant};
+use roost_types::{Instant, Task};
 
 use super::reasons::{Found, Reason};
 use super::{Guest, Owner, Step, machine_of};
-use crate::admission::ExpiringPermit;
+use crate::admission::cpu::{Class, Cost, Job};
 use crate::machine::gate::RequestGate;
 use crate::machine::phase::{SaveFor, SaveStep};
-use crate::tuning::admission::SLEEP_PERMIT_TIME;
+use crate::tuning::admission::MAX_SLEEP_DELAY;
 use crate::tuning::machine::{
-    BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
+    BUSY_GUEST_INTERVAL, IDLE_PAUSE_TIMEOUT, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL, TICK_LATE_AFTER,
 };
 
 impl Owner<'_> {
@@ -40,13 +40,9 @@ impl Owner<'_> {
         Continue(())
     }
 
-    /// Lets a guest sleep, and gives the timeout for which it has been idle, or else says why it may not. A
-    /// microVM's capture costs more than its thaw, so it first waits for a permit, and answers requests meanwhile.
-    async fn admit_sleep(
-        &self,
-        gate: &RequestGate,
-    ) -> Result<(Duration, Option<ExpiringPermit>), Wakeful> {
-        let (env, needs, mut permit) = (&self.env, self.settings().needs(), None);
+    /// Lets a guest sleep, and gives the timeout for which it has been idle, or else says why it may not.
+    async fn admit_sleep(&self, gate: &RequestGate) -> Result<(Duration, Task), Wakeful> {
+        let env = &self.env;
         let check_reasons = |found| match self.reason_to_run(found) {
             Some(reason) if reason.prevents_idle_sleep() => Err(Wakeful::For(reason)),
             _ => Ok(()),
@@ -59,17 +55,32 @@ impl Owner<'_> {
             && !self.spaces.is_volume_stalled();
         let timeout =
             self.idle_timeout().filter(|_| can_sleep).ok_or(env.now() + MAX_TICK_INTERVAL / 16)?;
-        if needs != Drivers::NONE {
-            gate.check_idle(timeout)?;
-            let waiting = self.context.machines.wake_queue.wait(env, needs);
-            let waited = env.timeout(SLEEP_PERMIT_TIME, waiting).await;
-            permit =
-                Some(waited.ok().flatten().ok_or(env.now())?.expiring_after(SLEEP_PERMIT_TIME));
-        }
+        gate.check_idle(timeout)?;
+        let permit = self.await_cpu_for_sleep(gate, timeout).await.ok_or(env.now())?;
         gate.check_idle(timeout)?;
         check_reasons(Found::by_asking(gate).await)?;
         gate.check_idle(timeout)?;
         Ok((timeout, permit))
+    }
+
+    /// Waits a little for a permit to capture a guest that has been idle for its `timeout`, unless a
+    /// message comes. The guest answers requests meanwhile.
+    ///
+    /// A microVM's capture costs more than its thaw, and a request may soon undo it. So while the CPU is
+    /// short it gives way, for a few timeouts more.
+    async fn await_cpu_for_sleep(&self, gate: &RequestGate, timeout: Duration) -> Option<Task> {
+        let cost = Cost::of(self.settings().needs());
+        let patience = match cost {
+            Cost::Core => timeout.saturating_mul(8).min(MAX_SLEEP_DELAY),
+            _ => Duration::ZERO,
+        };
+        let deadline = gate.check_idle(timeout + patience).err().unwrap_or(self.env.now());
+        let admitted = self.context.machines.host.cpu.admit(Job::new(Class::Sleep, cost, deadline));
+        tokio::select! {
+            biased;
+            permit = self.env.timeout(TICK_LATE_AFTER, admitted) => Some(permit.ok()?.ok()?.briefly()),
+            () = self.context.mailbox.until_not_empty() => None,
+        }
     }
 
     /// Acts on a new `pause`, idle timeout or service. The rest is read where it is used.

@@ -2,13 +2,13 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::OptionFuture;
 use roost_driver::{CpuMeter, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::Resume;
-use roost_types::{Code, Drivers, Error, Instant};
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Code, Error, Instant};
 
 use super::flush_schedule::FlushSchedule;
 use super::keep_running::Job;
@@ -16,14 +16,15 @@ use super::periodic_sync::PeriodicSync;
 use super::roll_back::Loss;
 use super::waiting::CrowdedOut;
 use super::{Guest, Owner, Run};
-use crate::admission::{Access, ExpiringPermit, WakeQueue, until_start_is_idle};
+use crate::admission::Access;
+use crate::admission::cpu::{self, Class, Cost, CpuPermit, rescue_deadline, until_idle};
 use crate::calls::RouteError;
 use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit, preempted};
 use crate::machine::ownership::EgressGate;
 use crate::machine::phase::{Phase, StartStep, WakeFor};
-use crate::tuning::admission::START_PERMIT_TIME;
+use crate::tuning::admission::IDLE_START_AFTER;
 use crate::tuning::machine::{MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT};
 
 type Woken = Result<Arc<RequestGate>, RouteError>;
@@ -211,16 +212,14 @@ impl Owner<'_> {
         guest: Arc<dyn roost_driver::Guest>,
         why: WakeFor,
         start: Start,
-        permit: Option<ExpiringPermit>,
+        permit: Option<CpuPermit>,
     ) -> Arc<RequestGate> {
         let (ownership, spaces) = (self.ownership.clone(), self.spaces.clone());
         let holding =
             if let Guest::Paused { holding, .. } = &self.guest { holding.as_deref() } else { None };
         let gate = RequestGate::open(guest, ownership, spaces, start, permit, holding);
         self.history.note_wake(gate.opened);
-        if !std::mem::take(&mut self.context.is_rescued) {
-            self.context.machines.rescue_turns.note_other_wake(gate.opened);
-        }
+        self.context.is_rescued = false;
         self.wake_at = None;
         if why != WakeFor::CarryingOn {
             self.timer.begin_run(gate.opened);
@@ -256,51 +255,53 @@ impl Owner<'_> {
         gate
     }
 
-    /// Starts the guest once admission control allows. A probe that has to wait for the bucket
-    /// gives its permit back, since it is using no CPU. A microVM computes between its reads.
+    /// Waits until the host's CPU has time for a thaw or a start.
+    pub(super) async fn admit_wake(&self, class: Class) -> Result<CpuPermit, RouteError> {
+        let (host, now) = (&self.context.machines.host, self.env.now());
+        let deadline = match class {
+            Class::Rescue => rescue_deadline(now, host.parts.bucket.limiter().call_latency()),
+            _ => now + REQUEST_DEADLINE,
+        };
+        let job = cpu::Job {
+            project: self.ownership.profile.project.clone(),
+            rested: self.history.asleep_for(now).unwrap_or(Duration::MAX),
+            ..cpu::Job::new(class, Cost::of(self.settings().needs()), deadline)
+        };
+        host.cpu.admit(job).await.map_err(RouteError::Failed)
+    }
+
+    /// Starts the guest once admission control allows. What runs during a start is its tenant's to
+    /// choose, and may never end. So a start gives its permit back once it stops computing. A probe
+    /// does that when it has to wait for the bucket, while a microVM computes between its reads.
     async fn start_when_admitted(
         &self,
         resume: Option<&Resume>,
         loan: &Loan,
-    ) -> Result<Result<(Arc<dyn roost_driver::Guest>, Option<ExpiringPermit>), Unresumed>, RouteError>
+    ) -> Result<Result<(Arc<dyn roost_driver::Guest>, Option<CpuPermit>), Unresumed>, RouteError>
     {
-        let (machines, needs) = (&self.context.machines, self.settings().needs());
-        let admit = async |queue: &Arc<WakeQueue>| {
-            queue.admit(&machines.env, needs).await.map_err(RouteError::Failed)
+        let is_probe = Cost::of(self.settings().needs()) == Cost::Thread;
+        let class = match resume {
+            _ if self.has_failed_start => Class::Retry,
+            _ if self.context.is_rescued && (is_probe || resume.is_some()) => Class::Rescue,
+            None => Class::Boot,
+            Some(_) => Class::Resume,
         };
-        let gives_way = self.context.is_rescued && needs != Drivers::NONE;
-        let _turn =
-            OptionFuture::from(gives_way.then(|| machines.rescue_turns.take(&machines.env))).await;
-        let (place, mut probes_permit, linux_permit) = if needs == Drivers::NONE {
-            if self.context.is_rescued && machines.rescue_turns.gives_way(machines.env.now()) {
-                let call = machines.host.parts.bucket.limiter().call_latency();
-                machines.rescue_pace.before_start(&machines.env, call).await;
-            }
-            (None, Some(admit(&machines.wake_queue).await?), None)
-        } else {
-            let places = machines.linux_starts.queue(resume.is_none(), self.has_failed_start);
-            let place = admit(places).await?;
-            let permit = admit(&machines.wake_queue).await?.expiring_after(START_PERMIT_TIME);
-            (Some(place), None, Some(permit))
-        };
+        let (machines, mut permit) = (&self.context.machines, Some(self.admit_wake(class).await?));
         machines.admit_start(&self.context.name, &self.settings()).map_err(RouteError::Failed)?;
         let (fetches, cpu) = (self.spaces.fetches(), CpuMeter::default());
         let sample =
             || cpu.read().filter(|_| !self.spaces.is_being_read()).zip(Some(self.spaces.fetches()));
-        let keeping_place = async {
-            if let Some(_place) = place {
-                until_start_is_idle(&machines.env, sample).await;
-            }
-        };
-        let mut keeping_place = std::pin::pin!(keeping_place.fuse());
+        let mut idle = std::pin::pin!(until_idle(&machines.env, IDLE_START_AFTER, sample));
         let mut starting = std::pin::pin!(self.start_guest(resume, loan, &cpu));
         let started = std::future::poll_fn(|context| {
-            let _ = keeping_place.as_mut().poll(context);
             let progress = starting.as_mut().poll(context);
-            probes_permit.take_if(|_| self.spaces.fetches() != fetches);
+            permit.take_if(|_| match is_probe {
+                true => self.spaces.fetches() != fetches,
+                false => idle.as_mut().poll(context).is_ready(),
+            });
             progress
         });
-        Ok(started.await?.map(|guest| (guest, linux_permit)))
+        Ok(started.await?.map(|guest| (guest, permit)))
     }
 
     /// Starts the guest, unless the saved memory cannot be resumed on this host.
