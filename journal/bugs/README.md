@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 731: 698 fixed, 19 open, 2 assumed, 12 limit.
+There are 731: 699 fixed, 18 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -725,7 +725,7 @@ There are 731: 698 fixed, 19 open, 2 assumed, 12 limit.
 | P1200 | [Small cold wakes could swamp a bucket that was short of calls](P1200-small-wakes-swamp-a-bucket.md) | fixed |  |
 | P1201 | [A host that could not be heard took up to 19 s to find its peers again](P1201-unheard-host-is-slow-to-find-its-peers.md) | fixed |  |
 | P1222 | [A late copy of an abandoned pack was not collected](P1222-late-copy-of-an-abandoned-pack-stays.md) | fixed |  |
-| P1223 | [A leaving host can stop a guest while most of its memory is still to upload](P1223-sigterm-stops-copying-early.md) | open |  |
+| P1223 | [A leaving host could stop a guest while most of its memory was still to upload](P1223-sigterm-stops-copying-early.md) | fixed |  |
 | P1270 | [A warm wake of a Linux machine that is never idle waited for the bucket](P1270-warm-wake-waited-for-the-bucket.md) | fixed |  |
 | P1290 | [A URL with a wrong signature can have a host read a project's tokens](P1290-wrong-signature-has-tokens-read.md) | open |  |
 | P1315 | [A restarted service lacked the variables for the fleet's certificate](P1315-restarted-service-lacks-the-trust-variables.md) | fixed |  |

@@ -225,8 +225,7 @@ fn a_sigterm_refuses_no_request_while_much_memory_is_uploaded() {
 
 /// P1223.
 #[test]
-#[should_panic(expected = "requests were refused")]
-fn known_bug_a_sigterm_refuses_requests_under_some_schedules() {
+fn a_sigterm_goes_on_copying_though_the_guest_has_rewritten_some_pages() {
     terminate_under_requests(40, 200);
 }
 

@@ -51,7 +51,7 @@ impl Stager {
         };
         let round = match goal {
             Goal::Pause(_) | Goal::Memory(_) if fits => return Ok(None),
-            Goal::Link { .. } if memory.unsaved_weight() < most => return Ok(None),
+            Goal::Link { .. } if fits && memory.unsaved_weight() < most => return Ok(None),
             Goal::Pause(_) => memory.freeze().step(most),
             Goal::Memory(_) => memory.freeze(),
             Goal::Link { step, .. } => {
