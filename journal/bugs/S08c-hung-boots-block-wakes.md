@@ -19,7 +19,7 @@ All starts shared two places for each core, and kept them for up to 28 s whateve
 
 A start that uses next to no CPU and reads nothing for 2 s gives its place up. Since a hostile one can
 spin instead, resumes have places apart from boots, and machines whose last start failed have their own
-(`crates/core/node/src/admission/cpu/state.rs`). A fixed time for a place was not used: a host with many
+(`crates/core/node/src/cpu/state.rs`). A fixed time for a place was not used: a host with many
 honest boots would then admit the more the slower it became.
 
 ## Tests

@@ -85,7 +85,11 @@ The spacing of held calls was removed with nothing in its place: they now wait o
 A limit on the creates in flight would depend on the bucket's latency, so they have a pace too. A simulated host on one core makes 1,400 a second at best, and 1,136 when it is offered 7,000.
 That rests on an estimate of 30 µs for a refusal.
 
-FLOOD
+**A real refusal costs more.** A create that was refused as invalid took about 75 µs, in a development build and in the release `51536816` alike, and a create 700 to 900 µs. At five times the best load there are four refusals
+for each create, so by those costs a host can make about 65% of its best. The rest is HTTP, the token and the audit line, which come before any decision.
+
+At first creates queued in their machines' actors. A real host, on one core of a busy computer, then made 940 a second of 1,500, 460 of 4,000, 230 of 5,000 and none of 7,000. The actors ran out, and placement polled for more.
+Creates now queue before they have an actor.
 
 ## What was not done
 

@@ -16,8 +16,8 @@ use roost_types::{Env, Epoch, HostName, Name, Network, Zone};
 use tokio_util::sync::CancellationToken;
 
 use crate::absences::Absences;
-use crate::admission::cpu::CpuScheduler;
 use crate::calls::Priority;
+use crate::cpu::CpuScheduler;
 use crate::deliveries::Deliveries;
 use crate::event_log::EventLog;
 use crate::fair_limit::FairLimit;

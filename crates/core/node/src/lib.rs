@@ -8,7 +8,7 @@
 //! **A wake.** A request enters at any host, through [`Node::dispatch`]. `routing/router.rs` finds
 //! the machine's owner in the replica and sends the request there. On the owner, [`Node::admit`]
 //! (`machine/dispatch.rs`) finds no running guest and posts to the machine's actor. The actor waits
-//! in `admission/cpu`, resumes the guest from its last capture in `machine/owner/wake.rs`,
+//! in `cpu`, resumes the guest from its last capture in `machine/owner/wake.rs`,
 //! and gives the request a [`Permit`] to pass `machine/gate.rs`.
 //!
 //! **A failover.** The router holds requests for an owner that does not answer, and
@@ -37,11 +37,12 @@
 //! | `api` | the API's calls, as methods of [`Node`] |
 //! | `routing`, `handler`, `local` | getting a request or a command to its machine's owner, carrying out the calls that reach this host, and this host's incarnation, which the machines outlive |
 //! | `machine` | a machine's life on its owner: create, takeover, wake, sleep, commit |
-//! | `admission` | which creates, wakes and commits may go ahead |
+//! | `admission` | which requests, guests and commits there is room for |
 //! | `uploads` | whose pages go to the bucket next |
 //! | `ranking`, `zones` | which hosts should take a machine, and whether they have room for a whole zone's |
 //! | `liveness` | whether another host is dead |
 //! | `host`, `relay`, `absences`, `pack_homes`, `lenders`, `share_checks`, `standing` | what a host is given and keeps for life: its way to the bucket through a peer, its share of the packs that many machines read, its machines' last hosts, and whether it is cut off or slow |
+//! | `cpu` | which thaw, start, takeover, create, sleep or move gets the host's CPU next |
 //! | `replica`, `gc` | lookups in the bucket, and collecting what was deleted |
 //! | `project_checks` | keeping a project from being deleted under a create |
 //! | `cancels` | the calls that clients have lately cancelled |
@@ -56,6 +57,7 @@ mod api;
 mod background;
 mod calls;
 mod cancels;
+mod cpu;
 mod deliveries;
 mod event_log;
 mod fair_limit;

@@ -15,9 +15,9 @@ use roost_types::{Code, HostName, IncarnationId, Instant, LogName, Name, Result,
 
 use crate::absences::Absences;
 use crate::admission::Access;
-use crate::admission::cpu::CpuScheduler;
 use crate::api::Node;
 use crate::calls::RouteError;
+use crate::cpu::CpuScheduler;
 use crate::deliveries::Deliveries;
 use crate::event_log::EventLog;
 use crate::fair_limit::FairLimit;

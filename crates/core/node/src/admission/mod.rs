@@ -3,7 +3,6 @@
 //! | module | decides | scarce thing |
 //! | --- | --- | --- |
 //! | `request` | whether a request's token lets it reach a machine | |
-//! | `cpu` | when a guest may thaw, start or go to sleep, when a takeover, a create or a move may begin, and what an overloaded host refuses | CPU |
 //! | `guest_queue` | which of the requests that wait for a busy guest are refused early | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
@@ -11,11 +10,11 @@
 //! | `spare_slots` | whether a new machine may have a slot that an orphan could need | slots |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
 //!
+//! [`crate::cpu`] admits the work that needs the host's CPU.
 //! Takeovers also use up the bucket, so its own limiter admits them too. Writes to
 //! root disks use up the link to it, and [`crate::uploads`] admits those.
 
 mod commit_queue;
-pub(crate) mod cpu;
 mod growth;
 mod guest_connections;
 mod guest_memory;

@@ -16,8 +16,8 @@ use super::placement::Placed;
 use super::profiles::Extras;
 use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
-use crate::admission::cpu::Job;
 use crate::calls::{Create, Detail, Forked};
+use crate::cpu::Job;
 use crate::replica::name_taken;
 use crate::tuning::api::PLACE_WITHIN;
 

@@ -14,8 +14,8 @@ use super::message::{Envelope, Message, Preconditions, unsynced};
 use super::restore_checks::Checked;
 use super::table::{Machines, NewActor};
 use crate::admission::Access;
-use crate::admission::cpu::{CpuPermit, Job};
 use crate::calls::{Answer, Command, Force, Priority, Report, RouteError};
+use crate::cpu::{CpuPermit, Job};
 
 impl Machines {
     pub async fn admit(

@@ -21,8 +21,8 @@ use super::disks::Spaces;
 use super::ownership::{Claim, ClaimWatch, Ownership};
 use super::suspension::Suspension;
 use crate::admission::Access;
-use crate::admission::cpu::CpuPermit;
 use crate::calls::RouteError;
+use crate::cpu::CpuPermit;
 use crate::tuning::admission::QUIET_AFTER;
 use crate::tuning::machine::{
     FINISH_REQUESTS_FOR, MIN_PROGRESS_READS, OVERDUE_CHECK_INTERVAL, OVERDUE_WINDOW, STARVED_AFTER,

@@ -39,6 +39,25 @@ pub const SHORT_OF_CORES: f32 = 0.6;
 pub const MAX_SLEEP_DELAY: Duration = Duration::from_secs(8);
 /// How often paced jobs get credit.
 pub const PACE_TICK: Duration = Duration::from_millis(10);
+/// How a pace follows the waits for a thread. A share is a number of threads.
+pub struct PaceLaw {
+    /// The wait at which the share neither grows nor shrinks.
+    pub tolerance: Duration,
+    /// By how much of itself the share grows while no task waits.
+    pub growth_per_s: f64,
+    pub least_share: f64,
+    pub first_share: f64,
+}
+/// Creates may fill the threads. A wake waits for one some fifteen times, so it is slower beside them.
+pub const CREATE_PACE: PaceLaw =
+    PaceLaw { tolerance: PACE_TICK, growth_per_s: 1.0, least_share: 0.125, first_share: 1.0 };
+/// The host's own wakes should not notice a rescue, so nearly any wait halves its share.
+pub const RESCUE_PACE: PaceLaw = PaceLaw {
+    tolerance: Duration::from_micros(10),
+    growth_per_s: 0.5,
+    least_share: 0.5,
+    first_share: 0.5,
+};
 /// First guesses, which a pace corrects: the CPU time of a create, and of a takeover or a probe's rescue.
 pub const CREATE_THREAD_TIME: Duration = Duration::from_micros(500);
 pub const RESCUE_THREAD_TIME: Duration = Duration::from_millis(5);

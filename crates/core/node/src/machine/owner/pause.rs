@@ -10,9 +10,9 @@ use roost_fence::record::Resume;
 
 use super::roll_back::Loss;
 use super::{Guest, Owner};
-use crate::admission::cpu::Class;
 use crate::admission::holds_connections;
 use crate::calls::RouteError;
+use crate::cpu::Class;
 use crate::machine::gate::{RequestGate, Start};
 use crate::machine::phase::{Phase, StartStep, WakeFor};
 use crate::tuning::machine::{FREEZE_TIMEOUT, START_TIMEOUT, THAW_TIMEOUT};

@@ -7,7 +7,7 @@ use roost_types::{Instant, Task};
 
 use super::reasons::{Found, Reason};
 use super::{Guest, Owner, Step, machine_of};
-use crate::admission::cpu::{Class, Cost, Job};
+use crate::cpu::{Class, Cost, Job};
 use crate::machine::gate::RequestGate;
 use crate::machine::phase::{SaveFor, SaveStep};
 use crate::tuning::admission::MAX_SLEEP_DELAY;

@@ -7,10 +7,12 @@ use roost_types::Instant;
 use tokio::sync::oneshot;
 
 use super::job::{Class, Cost, Job, Kind, paced_time};
-use super::pace::{Law, Pace, needed_credit};
+use super::pace::{Pace, needed_credit};
 use super::queue::{Lane, Queue, Waiter};
 use super::shedding::Shedding;
-use crate::tuning::admission::{GIVE_WAY_FOR, PRESSURE_AVERAGE, SHORT_OF_CORES};
+use crate::tuning::admission::{
+    CREATE_PACE, GIVE_WAY_FOR, PRESSURE_AVERAGE, RESCUE_PACE, SHORT_OF_CORES,
+};
 
 pub(super) struct State {
     /// How many probes fill the host, and how many Linux guests do.
@@ -54,8 +56,8 @@ impl State {
             queues: BTreeMap::new(),
             running: BTreeMap::new(),
             arrivals: 0,
-            creates: Pace::new(Law::CREATES),
-            rescues: Pace::new(Law::RESCUES),
+            creates: Pace::new(CREATE_PACE),
+            rescues: Pace::new(RESCUE_PACE),
             shedding: Shedding::new(probe_places),
             give_way_until: Instant::default(),
             cores_taken: 0.0,

@@ -9,33 +9,10 @@ use std::time::Duration;
 
 use roost_types::Instant;
 
-use crate::tuning::admission::PACE_TICK;
-
-/// How a pace follows the waits for a thread. A share is a number of threads.
-pub(super) struct Law {
-    /// The wait at which the share neither grows nor shrinks.
-    pub tolerance: Duration,
-    /// By how much of itself the share grows while no task waits.
-    pub growth_per_s: f64,
-    pub least_share: f64,
-    pub first_share: f64,
-}
-
-impl Law {
-    /// Creates may fill the threads. A wake waits for one some fifteen times, so it is slower beside them.
-    pub const CREATES: Self =
-        Self { tolerance: PACE_TICK, growth_per_s: 1.0, least_share: 0.125, first_share: 1.0 };
-    /// The host's own wakes should not notice a rescue, so nearly any wait halves its share.
-    pub const RESCUES: Self = Self {
-        tolerance: Duration::from_micros(10),
-        growth_per_s: 0.5,
-        least_share: 0.5,
-        first_share: 0.5,
-    };
-}
+use crate::tuning::admission::{PACE_TICK, PaceLaw};
 
 pub(super) struct Pace {
-    law: Law,
+    law: PaceLaw,
     /// The jobs' times are only estimates, which this corrects.
     share: f64,
     /// In seconds of a thread's time. The last job to be admitted may leave a debt.
@@ -44,7 +21,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn new(law: Law) -> Self {
+    pub fn new(law: PaceLaw) -> Self {
         let (share, credit) = (law.first_share, law.first_share * PACE_TICK.as_secs_f64());
         Self { law, share, credit, last_tick: Instant::default() }
     }
