@@ -28,8 +28,8 @@ TESTS_NEEDING=(
     'user_namespaces       test(/^linux::trouble::a_host_that_runs_short_of_memory/)'
     'user_namespaces       test(/^cache::by_default_a_cache_leaves/) | test(/^durability::a_(full_)?disk_/)'
     'user_namespaces       test(/^full_bucket::/) | test(/^doctor::neither_it_nor_a_host/)'
-    'user_namespaces       test(/^linux::(egress|headers|waiting|webhooks)::/)'
-    'virtual_networks      test(/^linux::(egress|headers|waiting|webhooks)::/)'
+    'user_namespaces       test(/^linux::(egress|headers|restores|waiting|webhooks)::/)'
+    'virtual_networks      test(/^linux::(egress|headers|restores|waiting|webhooks)::/)'
     'virtual_networks      binary(partitions)'
     'virtual_networks      test(/^linux::/) & test(reaches_only_the_internet)'
 )

@@ -57,8 +57,7 @@ The map names packs by their numbers in the manifest, so only the manifest is re
 
 ## Limits
 
-- An import does not restore sharing. It would have to give a deleted parent a log again, with shares
-  and pins, under a name that may be taken.
+- An import did not restore sharing at first. [It does now](whole-restores.md).
 - A backup is never pruned. That would need a lock between pruning and exporting, which an object
   store and an append-only file would each have to provide.
 - A catalog is one object and is held in memory, at a few KiB for each machine.

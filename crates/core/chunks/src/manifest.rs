@@ -22,6 +22,14 @@ impl Manifest {
         self.0.packs.values().map(|pack| pack.id.clone())
     }
 
+    /// One that is all zeros, and yet keeps these packs.
+    pub fn naming(packs: impl IntoIterator<Item = PackId>) -> Self {
+        let references = References::default();
+        let packs =
+            packs.into_iter().map(|id| Pack { id, start: 0, count: 0, references, frames: None });
+        Self(Arc::new(Layout { packs: (0..).zip(packs).collect(), ..Layout::default() }))
+    }
+
     /// The same manifest, for copies of its packs that have the names which `rename` gives.
     pub fn with_packs_renamed(&self, rename: impl Fn(&PackId) -> PackId) -> Self {
         let mut layout = Layout::clone(&self.0);

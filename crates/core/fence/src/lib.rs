@@ -36,6 +36,7 @@ pub mod fork;
 pub mod gc;
 pub mod holdings;
 pub mod image;
+pub mod import_pool;
 pub mod index;
 mod inheritance;
 pub mod json;

@@ -124,6 +124,8 @@ tagged! {
         required awaited: Vec<AwaitedGuest>,
         /// In a release, says that nobody has seen anything of the epochs after that of such a guest.
         ignorable unseen_since: Option<Epoch>,
+        /// If it was imported together with its tokens, the life that those are for.
+        ignorable kept_life: Option<Life>,
     }
 }
 
@@ -601,7 +603,7 @@ impl Machine {
             row.kept_memory_mib = kept_mib;
         }
         if self.profile.purpose.is_sandbox() || self.profile.project.is_some() {
-            row.earlier_epochs = self.receipt.epoch.0.saturating_sub(1);
+            row.earlier_epochs = self.life().unmarked().0.0.saturating_sub(1);
         }
         if self.settings.needs() != Drivers::NONE {
             row.created_unix_ms = self.profile.created_unix_ms;
@@ -642,7 +644,8 @@ impl Machine {
 
     /// Which of the machines that have had its name this is, as tokens tell it.
     pub fn life(&self) -> Life {
-        Life::born(self.receipt.epoch, self.mark.map_or(self.birth.nonce, u64::from))
+        let nonce = self.mark.map_or(self.birth.nonce, u64::from);
+        self.kept_life.unwrap_or(Life::born(self.receipt.epoch, nonce))
     }
 
     /// The saved state and every checkpoint.

@@ -16,9 +16,11 @@ use roost_chunks::PackId;
 use roost_store::{Class, MAX_PAGE_OBJECTS};
 use roost_types::{Instant, Kind, LogName, Position};
 
+use crate::fork::shares_prefix;
+use crate::import_pool::is_pool;
 use crate::index::{Intent, Shard};
 use crate::listing::{MAY_FENCE_TAG, fence_entries, is_mark};
-use crate::log::Log;
+use crate::log::{Fenced, Log, Tail};
 use crate::record::{Record, State};
 use crate::tuning::{
     IMPORT_EXPIRY, IMPORT_EXPIRY_PER_PACK, SCAVENGE_PAGE_INTERVAL, SHORT_PASS_PAGES,
@@ -31,17 +33,19 @@ use crate::{Fence, FenceError};
 pub(crate) struct StalledImports(Mutex<BTreeMap<Intent, Stalled>>);
 
 struct Stalled {
-    packs: usize,
+    /// Its packs, and the pins on it if it is a pool.
+    objects: usize,
     /// When it was first seen with so many.
     since: Instant,
     last_seen: Instant,
 }
 
 impl StalledImports {
-    fn has_expired(&self, upload: &Intent, packs: usize, now: Instant) -> bool {
-        let mut uploads = self.0.lock();
-        let since = uploads.get(upload).filter(|it| it.packs == packs).map_or(now, |it| it.since);
-        uploads.insert(upload.clone(), Stalled { packs, since, last_seen: now });
+    fn has_expired(&self, upload: &Intent, packs: usize, pins: usize, now: Instant) -> bool {
+        let (mut uploads, objects) = (self.0.lock(), packs + pins);
+        let since =
+            uploads.get(upload).filter(|it| it.objects == objects).map_or(now, |it| it.since);
+        uploads.insert(upload.clone(), Stalled { objects, since, last_seen: now });
         now - since > IMPORT_EXPIRY + IMPORT_EXPIRY_PER_PACK * packs as u32
     }
 }
@@ -159,7 +163,23 @@ impl Fence {
         for life in lives.iter().filter(|life| intents.binary_search(life).is_err()) {
             self.sweep(life).await?;
         }
+        if is_pool(log.name()) && objects.iter().any(is_side_pack) {
+            self.expire_pool(&log, objects.len()).await?;
+        }
         if is_alive { Ok(()) } else { self.expire_import(objects).await }
+    }
+
+    /// Deletes a pool that has long had no new fork, since its import has been abandoned.
+    async fn expire_pool(&self, log: &Log, packs: usize) -> Result<(), FenceError> {
+        let Some(Tail { record, .. }) = log.tail(Class::Background).await? else { return Ok(()) };
+        let Some(image) = record.image() else { return Ok(()) };
+        let pins = self.bucket.list_all(&shares_prefix(log.name()), Class::Background).await?;
+        let pool = Intent { log: log.name().clone(), position: image.birth.position };
+        if self.stalled_imports.has_expired(&pool, packs, pins.len(), self.env.now()) {
+            let (Ok(()) | Err(Fenced)) = self.delete_pool(log, &record).await?;
+            self.give_notice().await;
+        }
+        Ok(())
     }
 
     /// If a log's `objects` end with side packs that have long had no entry, puts a tombstone where
@@ -170,7 +190,7 @@ impl Fence {
         let last = Vec::from_iter(objects.iter().filter(|object| object.position == position));
         let upload = Intent { log, position };
         if last.iter().all(|object| is_side_pack(object))
-            && self.stalled_imports.has_expired(&upload, last.len(), self.env.now())
+            && self.stalled_imports.has_expired(&upload, last.len(), 0, self.env.now())
         {
             self.abort_birth(&upload, Class::Background).await?;
         }

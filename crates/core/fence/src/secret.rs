@@ -94,6 +94,12 @@ impl Fence {
         Ok(self.read_secret_record(key, class).await?.and_then(|(record, _)| record.secret))
     }
 
+    /// Whether there has been a secret at `key`, and is none now.
+    pub async fn is_secret_deleted(&self, key: &str) -> Result<bool, FenceError> {
+        let read = self.read_secret_record::<Pairs>(key, Class::Waiting).await?;
+        Ok(read.is_some_and(|(record, _)| record.secret.is_none() && record.padding.is_empty()))
+    }
+
     async fn read_secret_record<M: DeserializeOwned>(
         &self,
         key: &str,

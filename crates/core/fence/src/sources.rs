@@ -91,7 +91,8 @@ impl Contents for Sources {
 
 #[roost_types::boxed]
 impl Fence {
-    fn sources(&self, project: &Name, class: Class) -> Document<'_, Sources> {
+    /// The document of `project`.
+    pub fn sources(&self, project: &Name, class: Class) -> Document<'_, Sources> {
         self.document(format!("{PREFIX}{project}"), class)
     }
 

@@ -1,11 +1,11 @@
 //! What a project's volumes take up in the bucket.
 //!
 //! Fence entries stay for ever and have no pages. So they count for nothing in the earlier lives of a name.
-//! A deleted volume counts only while a copy keeps its packs.
+//! A deleted volume counts only while a copy keeps its packs, and so does the pool of imported copies.
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_chunks::PackId;
 use roost_store::Class;
@@ -14,7 +14,7 @@ use roost_types::{Kind, LogName, Name, Position};
 use crate::listing::{fence_entries, is_mark, last_entry};
 use crate::record::State;
 use crate::tuning::{MAX_VOLUME_ENDS_REMEMBERED, VOLUME_ENDS_READ_AT_ONCE};
-use crate::{Fence, FenceError};
+use crate::{Fence, FenceError, import_pool};
 
 /// The last entry that was read of each volume's log, and whether it is a tombstone.
 #[derive(Default)]
@@ -25,7 +25,10 @@ impl Fence {
     /// What the volumes that `project` has now take up.
     pub async fn bytes_of_volumes(&self, project: &Name) -> Result<u64, FenceError> {
         let mut logs = BTreeMap::<LogName, BTreeMap<PackId, u64>>::new();
-        for object in self.objects_of(project, Kind::Volume).await? {
+        let pools = format!("{}s/{}", Kind::Image.as_str(), import_pool::volumes_of(project));
+        let pools = self.bucket.list_all(&pools, Class::Waiting).err_into();
+        let (own, pools) = futures::try_join!(self.objects_of(project, Kind::Volume), pools)?;
+        for object in own.into_iter().chain(pools) {
             if let Some(id) = PackId::parse(&object.key) {
                 logs.entry(id.log.clone()).or_default().insert(id, object.size);
             }

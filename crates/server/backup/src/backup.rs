@@ -6,6 +6,7 @@
 //! | `<kind>s/<name>/<position>[.<tag>]` | the chunks of a pack, under the name that [`crate::copier`] gave it |
 //! | `keys/<id>/<hash>[.<number>]` | a [data key](crate::keys), as it was wrapped at one time |
 //! | `notes/<hash>` | the [`Notes`] on the catalog that has this hash, which are written before it |
+//! | `documents/<hash>` | its [`Documents`], if it has any, which are written before it too |
 //! | `exports/<number>` | a catalog, which is written once all of its packs are there and verified |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use roost_types::codec::Format;
 use roost_types::{FleetFormat, Formats, LogName};
 use serde::{Deserialize, Serialize};
 
+use crate::documents::Documents;
 use crate::item::{self, Item};
 use crate::tuning::CLASS;
 
@@ -64,6 +66,9 @@ pub struct Notes {
     /// The processors that the fleet had named, on which its memory was saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cpu_models: Option<Vec<String>>,
+    /// The size of its documents, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub documents_bytes: Option<u64>,
 }
 
 /// What one export holds.
@@ -74,6 +79,8 @@ pub struct Catalog {
     pub items: BTreeMap<LogName, Item>,
     /// The error says that they are damaged, which keeps nothing from being restored.
     pub notes: Result<Notes, String>,
+    /// Names its notes and its documents.
+    hash: blake3::Hash,
 }
 
 /// Where a backup is.
@@ -181,12 +188,24 @@ impl Backup {
             let item = Item::new(log.clone(), Record::decode(&record, &formats)?);
             items.insert(log, item.context("the catalog is malformed")?);
         }
-        let key = key_of_notes((*hash).into());
+        let hash = blake3::Hash::from(*hash);
+        let key = key_of_notes(hash);
         let notes = match self.bucket().get(&key, Part::Whole, CLASS).await {
             Err(StoreError::NotFound) => Ok(Notes::default()),
             object => json::decode(&object?.bytes).ok_or(format!("{key} is damaged")),
         };
-        Ok(Catalog { number, began_unix_ms, items, notes })
+        Ok(Catalog { number, began_unix_ms, items, notes, hash })
+    }
+
+    /// The documents of an export. The inner error says that they are missing or damaged.
+    pub async fn documents(&self, catalog: &Catalog) -> anyhow::Result<Result<Documents, String>> {
+        let size = catalog.notes.as_ref().ok().and_then(|it| it.documents_bytes);
+        let key = key_of_documents(catalog.hash);
+        Ok(match self.bucket().get(&key, size.map_or(Part::Whole, Part::Suffix), CLASS).await {
+            Err(StoreError::NotFound) if size.is_none() => Ok(Documents::default()),
+            Err(StoreError::NotFound) => Err(format!("{key} is missing")),
+            object => json::decode(&object?.bytes).ok_or(format!("{key} is damaged")),
+        })
     }
 
     /// Writes a catalog of `items`, and returns its number. Its records are in the `format` of their
@@ -195,6 +214,7 @@ impl Backup {
         &self,
         began_unix_ms: u64,
         items: &[&Item],
+        documents: &Documents,
         notes: &Notes,
         format: FleetFormat,
     ) -> anyhow::Result<u64> {
@@ -202,13 +222,20 @@ impl Backup {
             |item: &&Item| anyhow::Ok((item.log.clone(), item.record.encode(format)?.into()));
         let records = items.iter().map(encode).collect::<Result<_, _>>()?;
         let mut catalog = StoredCatalog { began_unix_ms, records };
-        let notes = Bytes::from(json::encode(&Notes { nonce: rand::random(), ..notes.clone() }));
+        let documents = (!documents.is_empty()).then(|| Bytes::from(json::encode(documents)));
+        let documents_bytes = documents.as_ref().map(|it| it.len() as u64);
+        let notes = Notes { nonce: rand::random(), documents_bytes, ..notes.clone() };
+        let notes = Bytes::from(json::encode(&notes));
         // Whoever writes the notes has the catalog's bytes to itself, and so can tell them from another
         // export's. An earlier date makes other bytes, and everything is still as of after that date.
         let bytes = loop {
             let bytes = catalog.encode();
             let hash = blake3::hash(&bytes);
             if self.claim(&key_of_notes(hash), &notes).await? {
+                if let Some(documents) = &documents {
+                    let is_written = self.claim(&key_of_documents(hash), documents).await?;
+                    ensure!(is_written, "the backup does not give back what was written to it");
+                }
                 break Bytes::from([&bytes, &hash.as_bytes()[..]].concat());
             }
             catalog.began_unix_ms = catalog.began_unix_ms.wrapping_sub(1);
@@ -274,6 +301,10 @@ impl Catalog {
 
 fn key_of_notes(catalog: blake3::Hash) -> String {
     format!("notes/{catalog}")
+}
+
+fn key_of_documents(catalog: blake3::Hash) -> String {
+    format!("documents/{catalog}")
 }
 
 fn key_of(number: u64) -> String {

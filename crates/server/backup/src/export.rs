@@ -21,6 +21,7 @@ use roost_types::{Env, Kind, LogName};
 use crate::backup::{Backup, Notes};
 use crate::check::Checker;
 use crate::copier::{BackupFailed, Copier};
+use crate::documents::Documents;
 use crate::item::{self, Item};
 use crate::progress::Progress;
 use crate::tuning::{CLASS, MAX_LISTINGS, MAX_ROUNDS, MAX_TOMBSTONE_BYTES, PACKS_AT_ONCE};
@@ -115,27 +116,37 @@ impl Source {
         {
             exporter.previous = catalog.items;
         }
-        let mut haul = Haul::default();
+        let (mut haul, mut documents) = (Haul::default(), Documents::default());
         let gone = exporter.copy_all(self, &progress, &mut haul).await?;
         if self.is_whole_fleet {
             exporter.copy_newcomers(self, gone, &progress, &mut haul).await?;
+            // These are read last, so that every machine's project and secrets are among them.
+            let read = async || Ok(Documents::read(self, &self.fence, &self.bucket).await?);
+            documents = crate::retried(read).await.context("cannot read the fleet's projects")?;
         } else {
             haul.failed.extend(gone.into_iter().map(|log| (log, DELETED.into())));
         }
         let items = Vec::from_iter(haul.items.values());
-        let problems = Vec::from_iter(haul.failed.iter().map(|(log, why)| format!("{log}: {why}")));
-        if items.is_empty() {
+        let problems = haul.failed.iter().map(|(log, why)| format!("{log}: {why}"));
+        let unread = documents.left_out.iter().map(|why| format!("{why}. {FSCK}"));
+        let problems = Vec::from_iter(problems.chain(unread));
+        if items.is_empty() && documents.is_empty() {
             crate::ensure_none(&problems, "nothing was exported")?;
         }
-        let keys = crate::retried(async || crate::keys::export(&self.fence, backup, &items).await);
+        let users = crate::keys::users(&items, &documents);
+        let keys = crate::retried(async || crate::keys::export(&self.fence, backup, &users).await);
         let (keys, keyless) = keys.await.context("cannot copy the fleet's data keys")?;
         let (left_out, cpu_models) = (haul.failed.into_keys().collect(), self.cpu_models.clone());
         let notes = Notes { keys, left_out, cpu_models, ..Notes::default() };
         let format = self.env.formats().current();
-        let number = backup.add_export(self.began_unix_ms, &items, &notes, format).await?;
+        let number =
+            backup.add_export(self.began_unix_ms, &items, &documents, &notes, format).await?;
         println!("export {number}: {}; {} copied", item::count(&items), progress.copied());
+        if !documents.is_empty() {
+            println!("with {}", documents.count());
+        }
         let summary =
-            format!("these are in export {number} without their variables and headers. {FSCK}");
+            format!("these are in export {number} without their encrypted values. {FSCK}");
         let keyless = crate::ensure_none(&keyless, &summary);
         match (crate::ensure_none(&problems, &format!("these are not in export {number}")), keyless)
         {
@@ -172,7 +183,7 @@ impl Source {
     }
 
     /// The last record of a log. It fails if the index shows a later birth, which the log has lost.
-    async fn last_record(&self, name: &LogName) -> Result<Option<Record>, FenceError> {
+    pub async fn last_record(&self, name: &LogName) -> Result<Option<Record>, FenceError> {
         let log = self.fence.log(name.clone());
         for _ in 1..MAX_ROUNDS {
             let last = match log.tail(CLASS).await {

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use roost_chunks::{Manifest, PackId};
-use roost_fence::image::is_hidden;
+use roost_fence::image::{is_built_by, is_hidden};
+use roost_fence::import_pool::Payer;
 use roost_fence::record::{Record, Snapshot, State};
 use roost_fence::usage::counts_for_machine;
-use roost_types::{Kind, LogName, Settings};
+use roost_types::{Kind, LogName, Name, Settings};
 
-/// What can be exported. Tokens cannot, since they are good in one fleet only.
+/// What can be an item. Tokens have no packs, and go with the [`crate::documents`].
 pub const KINDS: [Kind; 3] = [Kind::Machine, Kind::Volume, Kind::Image];
 
 /// Whether `log` may hold an item. What a build's hidden image holds is exported with the named one.
@@ -29,7 +30,7 @@ impl Item {
         match (log.kind, &mut record.state) {
             (Kind::Machine, State::Machine(machine)) => {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
-                (machine.keeps_running, machine.mark) = (false, None);
+                machine.keeps_running = false;
                 machine.saved = machine.saved.usable();
                 (machine.held, machine.awaited, machine.unseen_since) = Default::default();
             }
@@ -56,15 +57,26 @@ impl Item {
         self.record.packs(&self.log)
     }
 
+    pub fn project(&self) -> Option<Name> {
+        self.record.machine().map_or(self.log.name.project(), |it| it.profile.project.clone())
+    }
+
+    /// Whose usage `pack` is a part of, because this item reads it.
+    pub fn payer_of(&self, pack: &PackId) -> Payer {
+        let Some(project) = self.project() else { return Payer::Nobody };
+        match &self.record.state {
+            State::Volume(_) => Payer::Volumes(project),
+            State::Image(it) if it.counts_for(&self.log, pack) => Payer::Snapshots(project),
+            State::Machine(_) if counts_for_machine(pack) || is_built_by(&project, pack) => {
+                Payer::Snapshots(project)
+            }
+            _ => Payer::Nobody,
+        }
+    }
+
     /// Whether it is a project's, and `pack` is no part of that project's usage.
     pub fn is_spared(&self, pack: &PackId) -> bool {
-        match &self.record.state {
-            State::Machine(it) => it.profile.project.is_some() && !counts_for_machine(pack),
-            State::Image(it) => {
-                self.log.name.project().is_some() && !it.counts_for(&self.log, pack)
-            }
-            _ => false,
-        }
+        self.project().is_some() && self.payer_of(pack) == Payer::Nobody
     }
 
     pub fn manifests(&self) -> Vec<Manifest> {
@@ -143,9 +155,10 @@ fn manifests_mut(state: &mut State) -> Vec<&mut Manifest> {
 
 /// Says how many of each kind there are, as in "2 machines, 1 volume, 0 images".
 pub fn count(items: &[&Item]) -> String {
-    let of = |kind: Kind| {
-        let count = items.iter().filter(|item| item.log.kind == kind).count();
-        format!("{count} {}{}", kind.as_str(), if count == 1 { "" } else { "s" })
-    };
-    KINDS.map(of).join(", ")
+    let of = |kind: Kind| items.iter().filter(|item| item.log.kind == kind).count();
+    KINDS.map(|kind| counted(of(kind), kind.as_str())).join(", ")
+}
+
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

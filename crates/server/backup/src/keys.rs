@@ -1,4 +1,4 @@
-//! Carries the data keys that machines' environments and headers are encrypted under. They stay wrapped
+//! Carries the data keys of secrets, webhooks, and machines' environments and headers. They stay wrapped
 //! under their fleet's cluster key, so neither command needs that, and a backup gives nothing away.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,35 +9,44 @@ use roost_fence::data_keys::{self, WrappedKey};
 use roost_store::Part;
 
 use crate::backup::{Backup, Catalog, KeyHashes};
+use crate::documents::Documents;
 use crate::item::Item;
 use crate::tuning::CLASS;
 
-fn needed_by(items: &[&Item]) -> BTreeSet<u64> {
-    let machines = items.iter().filter_map(|item| item.record.machine());
-    machines.flat_map(|machine| machine.profile.data_keys()).collect()
+/// What has encrypted values, each with the ids of its data keys.
+pub type Users = Vec<(String, BTreeSet<u64>)>;
+
+pub fn users(items: &[&Item], documents: &Documents) -> Users {
+    let of_machine = |item: &&Item| {
+        Some((item.log.to_string(), item.record.machine()?.profile.data_keys().collect()))
+    };
+    items.iter().filter_map(of_machine).chain(documents.users_of_keys()).collect()
+}
+
+pub fn needed_by(users: &Users) -> BTreeSet<u64> {
+    users.iter().flat_map(|(_, ids)| ids).copied().collect()
 }
 
 fn folder_of(id: u64) -> String {
     format!("keys/{id:016x}/")
 }
 
-/// A line for each of `items` that needs one of the keys which have `faults`.
-fn problems(items: &[&Item], faults: &BTreeMap<u64, String>) -> Vec<String> {
-    let problem = |item: &&Item| {
-        let fault = needed_by(&[item]).iter().find_map(|id| faults.get(id))?;
-        Some(format!("{}: {fault}", item.log))
+/// A line for each of `users` that needs one of the keys which have `faults`.
+fn problems(users: &Users, faults: &BTreeMap<u64, String>) -> Vec<String> {
+    let problem = |(user, ids): &(String, BTreeSet<u64>)| {
+        Some(format!("{user}: {}", ids.iter().find_map(|id| faults.get(id))?))
     };
-    items.iter().filter_map(problem).collect()
+    users.iter().filter_map(problem).collect()
 }
 
-/// Adds the keys of `items` to `backup`, as they are wrapped now. Returns their hashes, and a line for
-/// each item whose key the fleet has lost.
+/// Adds the keys of `users` to `backup`, as they are wrapped now. Returns their hashes, and a line for
+/// each user whose key the fleet has lost.
 pub async fn export(
     fence: &Fence,
     backup: &Backup,
-    items: &[&Item],
+    users: &Users,
 ) -> anyhow::Result<(KeyHashes, Vec<String>)> {
-    let (needed, mut hashes, mut faults) = (needed_by(items), KeyHashes::new(), BTreeMap::new());
+    let (needed, mut hashes, mut faults) = (needed_by(users), KeyHashes::new(), BTreeMap::new());
     if needed.is_empty() {
         return Ok(Default::default());
     }
@@ -53,7 +62,7 @@ pub async fn export(
             hashes.entry(id).or_default().push(write(backup, key).await?);
         }
     }
-    Ok((hashes, problems(items, &faults)))
+    Ok((hashes, problems(users, &faults)))
 }
 
 /// Returns the copy's hash once it has been read back. A damaged copy stays, and the next gets a number.
@@ -72,7 +81,7 @@ async fn write(backup: &Backup, key: &WrappedKey) -> anyhow::Result<String> {
     anyhow::bail!("the backup does not give back what was written to it")
 }
 
-/// What a backup has of the keys that some items need.
+/// What a backup has of the keys that some users need.
 #[derive(Default)]
 struct Found {
     /// Each key, under every cluster key that it has been exported with.
@@ -81,9 +90,9 @@ struct Found {
     faults: BTreeMap<u64, String>,
 }
 
-async fn read(backup: &Backup, catalog: &Catalog, items: &[&Item]) -> anyhow::Result<Found> {
+async fn read(backup: &Backup, catalog: &Catalog, users: &Users) -> anyhow::Result<Found> {
     let mut found = Found::default();
-    for id in needed_by(items) {
+    for id in needed_by(users) {
         let (folder, mut listed, mut sound) = (folder_of(id), Vec::new(), BTreeSet::new());
         for object in backup.bucket().list_all(&folder, CLASS).await? {
             let hash = String::from_iter(object.key[folder.len()..].split('.').take(1));
@@ -105,25 +114,25 @@ async fn read(backup: &Backup, catalog: &Catalog, items: &[&Item]) -> anyhow::Re
     Ok(found)
 }
 
-/// A line for each of `items` whose key the backup lacks, or has damaged.
+/// A line for each of `users` whose key the backup lacks, or has damaged.
 pub async fn check(
     backup: &Backup,
     catalog: &Catalog,
-    items: &[&Item],
+    users: &Users,
 ) -> anyhow::Result<Vec<String>> {
-    Ok(problems(items, &read(backup, catalog, items).await?.faults))
+    Ok(problems(users, &read(backup, catalog, users).await?.faults))
 }
 
-/// Gives the fleet every sound copy of the keys of `items`, and returns what [`check`] would.
+/// Gives the fleet every sound copy of the keys of `users`, and returns what [`check`] would.
 pub async fn import(
     fence: &Fence,
     backup: &Backup,
     catalog: &Catalog,
-    items: &[&Item],
+    users: &Users,
 ) -> anyhow::Result<Vec<String>> {
-    let Found { sound, faults } = read(backup, catalog, items).await?;
+    let Found { sound, faults } = read(backup, catalog, users).await?;
     if !sound.is_empty() {
         fence.import_keys(&sound).await?;
     }
-    Ok(problems(items, &faults))
+    Ok(problems(users, &faults))
 }

@@ -2,16 +2,19 @@
 //!
 //! A [`backup`] is a bucket's prefix or a [`tar_file`]. It holds copies of packs, and a catalog for
 //! each export that lists its [`item`]s. [`export`] adds to one with the [`copier`], [`import`] gives
-//! its items new lives in a fleet, and both have [`check`] verify the chunks.
+//! its items new lives in a fleet, and both have [`check`] verify the chunks. [`sharing`] keeps forks
+//! as small as they were. An export of a whole fleet also has its [`documents`].
 
 mod backup;
 mod check;
 mod copier;
+mod documents;
 mod export;
 mod import;
 mod item;
 mod keys;
 mod progress;
+mod sharing;
 mod tar_file;
 #[cfg(test)]
 mod tests;
@@ -26,11 +29,13 @@ use roost_store::{Backend, Bucket, Keys, S3Backend, StoreError};
 use roost_types::{Env, FleetFormat, Kind, LogName, Name, SystemRuntime};
 
 use self::backup::{Backup, Place};
+use self::documents::Documents;
 use self::tar_file::{Access, TarFile};
 
-/// Copy machines, volumes and images to a backup, while the fleet runs
+/// Copy a running fleet to a backup, or some of its machines, volumes and images
 ///
 /// Each is copied as it was last saved, a machine together with its checkpoints and its volume.
+/// With no names, so are the projects, tokens, usage, and the secrets and webhooks, still encrypted.
 /// Every run adds one export to the backup, and copies only what the backup lacks. A run that is
 /// interrupted loses nothing, so run it again. Nothing is written to the fleet's bucket.
 #[derive(Debug, clap::Args)]
@@ -39,10 +44,11 @@ pub struct ExportArgs {
     common: Common,
 }
 
-/// Bring machines, volumes and images from a backup into a fleet
+/// Restore a fleet from a backup, or some of its machines, volumes and images
 ///
 /// The fleet may be running, stopped or not yet started. Nothing is written until every name has
-/// been found free and every chunk sound, and each thing appears whole or not at all. A run that is
+/// been found free and every chunk sound, and each thing appears whole or not at all. With no names,
+/// it also adds the projects, tokens, secrets, webhooks and usage that the fleet lacks. A run that is
 /// interrupted loses nothing, so run it again.
 #[derive(Debug, clap::Args)]
 pub struct ImportArgs {
@@ -110,30 +116,41 @@ pub fn import(args: ImportArgs) -> anyhow::Result<()> {
         let last = backup.last_export().context("no export has finished. Run it again")?;
         let catalog = backup.catalog(export.unwrap_or(last)).await?;
         let items = catalog.choose(&common.chosen())?;
+        let mut documents = Ok(Documents::default());
         if common.names.is_empty() {
             catalog.print_gaps();
+            documents = retried(async || backup.documents(&catalog).await).await?;
+        }
+        let (damage, documents) =
+            (documents.as_ref().err().cloned(), documents.unwrap_or_default());
+        for why in &documents.left_out {
+            eprintln!("export {} lacks something: {why}. Try another --export", catalog.number);
         }
         if list {
             backup.print_exports().await;
             println!("\nexport {} holds:", catalog.number);
             items.iter().for_each(|item| println!("{}", item.log));
+            if !documents.is_empty() {
+                println!("{}", documents.count());
+            }
         } else if check {
             import::check_backup(&backup, &items).await?;
+            let users = keys::users(&items, &documents);
             let mut problems =
-                retried(async || keys::check(&backup, &catalog, &items).await).await?;
-            problems.extend(catalog.notes.as_ref().err().cloned());
-            ensure_none(
-                &problems,
-                "the backup is damaged, and may have lost variables and headers",
-            )?;
+                retried(async || keys::check(&backup, &catalog, &users).await).await?;
+            problems
+                .extend(catalog.notes.as_ref().err().cloned().into_iter().chain(damage.clone()));
+            ensure_none(&problems, "the backup's chunks are sound, but it has other damage")?;
             println!("export {}: {}; every chunk is sound", catalog.number, item::count(&items));
         } else {
             let bucket = common.fleet_bucket(&env)?;
             let fence = roost_fence::Fence::new(env.clone(), bucket.clone());
             fence.check_prefix(common.fleet_url()?).await.context("cannot use the bucket")?;
-            import::run(&env, bucket, &backup, &catalog, &items).await?;
+            import::run(&env, bucket, &backup, &catalog, &items, &documents).await?;
         }
-        Ok(())
+        damage.map_or(Ok(()), |damage| {
+            bail!("{damage}, so this export has no projects, tokens, secrets, webhooks or usage")
+        })
     })
 }
 

@@ -21,6 +21,7 @@ use crate::tuning::CLASS;
 use crate::{export, import};
 
 mod losses;
+mod sharing;
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -108,7 +109,8 @@ impl Store {
         let backup = Backup::open(Place::Bucket(from.bucket())).await?;
         let catalog = backup.catalog(1).await?;
         let items = catalog.choose(&BTreeSet::new())?;
-        import::run(&self.env, self.bucket(), &backup, &catalog, &items).await
+        let documents = backup.documents(&catalog).await?.unwrap();
+        import::run(&self.env, self.bucket(), &backup, &catalog, &items, &documents).await
     }
 
     async fn last(&self, log: LogName) -> Record {
@@ -193,11 +195,17 @@ async fn two_exports_with_the_same_catalog_get_a_number_each() {
     let open = async || Backup::open_for(Place::Bucket(backup.bucket()), "fleet").await.unwrap();
     let (first, second) = (open().await, open().await);
     assert_eq!(
-        first.add_export(HOUR_MS, &[], &Default::default(), FleetFormat::NEWEST).await.unwrap(),
+        first
+            .add_export(HOUR_MS, &[], &Default::default(), &Default::default(), FleetFormat::NEWEST)
+            .await
+            .unwrap(),
         1
     );
     assert_eq!(
-        second.add_export(HOUR_MS, &[], &Default::default(), FleetFormat::NEWEST).await.unwrap(),
+        second
+            .add_export(HOUR_MS, &[], &Default::default(), &Default::default(), FleetFormat::NEWEST)
+            .await
+            .unwrap(),
         2
     );
 }
@@ -208,13 +216,25 @@ async fn an_export_that_repeats_a_write_takes_no_equal_catalog_or_notes_for_its_
     let open = async || Backup::open_for(Place::Bucket(backup.bucket()), "fleet").await.unwrap();
     let (first, second) = (open().await, open().await);
     let notes = Notes { left_out: vec![vole()], ..Notes::default() };
-    assert_eq!(first.add_export(HOUR_MS, &[], &notes, FleetFormat::NEWEST).await.unwrap(), 1);
+    assert_eq!(
+        first
+            .add_export(HOUR_MS, &[], &Default::default(), &notes, FleetFormat::NEWEST)
+            .await
+            .unwrap(),
+        1
+    );
 
     backup.set_fault(Fault::LosesOneAnswer, |verb, key| {
         verb == Verb::Put && key.starts_with("exports/")
     });
     let notes = Notes::default();
-    assert_eq!(second.add_export(HOUR_MS, &[], &notes, FleetFormat::NEWEST).await.unwrap(), 2);
+    assert_eq!(
+        second
+            .add_export(HOUR_MS, &[], &Default::default(), &notes, FleetFormat::NEWEST)
+            .await
+            .unwrap(),
+        2
+    );
     assert_eq!(open().await.catalog(2).await.unwrap().notes.unwrap().left_out, []);
 }
 

@@ -41,7 +41,9 @@ impl Store {
         let backup = Backup::open(Place::Bucket(self.bucket())).await.unwrap();
         let catalog = backup.catalog(export).await.unwrap();
         let items = Vec::from_iter(catalog.items.values());
-        crate::keys::check(&backup, &catalog, &items).await.unwrap()
+        crate::keys::check(&backup, &catalog, &crate::keys::users(&items, &Default::default()))
+            .await
+            .unwrap()
     }
 
     async fn delete_machine(&self, log: LogName) {
@@ -60,7 +62,7 @@ impl Store {
         fence.log(log).take_over(vacancy, tombstone, CLASS).await.unwrap();
     }
 
-    async fn give_birth(&self, log: LogName, state: State) {
+    pub(super) async fn give_birth(&self, log: LogName, state: State) {
         let intent = Intent { log: log.clone(), position: Position::default() };
         self.fence().write_intent(&intent, CLASS).await.unwrap();
         self.fence().log(log).claim(None, Epoch(1), state, CLASS).await.unwrap();

@@ -57,6 +57,7 @@ const IN_A_FLEET: &[Kind] = &[
 
 const IN_A_BACKUP: &[Kind] = &[
     ("backup.json", NamesItsKey, NamesItsKey),
+    ("documents/", NamesItsKey, NamesItsKey),
     ("exports/", Names("export 1 is damaged"), Names("no export")),
     ("keys/", NamesItsKey, NamesItsKey),
     ("machines/", NamesItsKey, NamesItsKey),

@@ -55,6 +55,7 @@ mod peer_port;
 mod projects;
 mod recoveries;
 mod rescue;
+mod restores;
 mod second_claim;
 mod secrets;
 mod sleep;

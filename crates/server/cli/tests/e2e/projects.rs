@@ -215,7 +215,8 @@ async fn projects_share_machines_names_and_nothing_else_and_an_import_keeps_them
     succeeds(&mut on_bucket(&lab, &format!("export {}", file.display()))).await;
     let restored = Lab::start(1).await;
     succeeds(&mut on_bucket(&restored, &format!("import {}", file.display()))).await;
-    let alpha = project(&restored.client(0), "alpha", json!({})).await;
+    let alpha = restored.client(0).with_token(alpha.token().unwrap());
+    until("the token is known", async || alpha.machines().await.is_ok()).await;
     retried(async || alpha.wake(&made[0]).await).await;
     alpha.check(&made[0], Volume, 0..4, Some(1)).await;
     assert_eq!(refusal(alpha.machine(&made[1]).await), 404);

@@ -27,6 +27,7 @@ mod limits;
 mod projects;
 mod reboot;
 mod recipes;
+mod restores;
 mod service;
 mod shortage;
 mod silent_clients;

@@ -292,10 +292,14 @@ async fn a_project_counts_once_for_what_its_images_add_and_an_import_does_not_ch
     let file = lab.dir().join("backup.tar").display().to_string();
     succeeds(&mut on_bucket(&lab, &format!("export {file}"))).await;
     succeeds(&mut on_bucket(&other, &format!("import {file}"))).await;
-    let acme = project(&other.client(0), "acme", json!({"max_stored_mib": 20})).await;
+    let quota =
+        Request::api(Method::PATCH, "/v1/projects/acme").json(&json!({"max_stored_mib": 20}));
+    other.client(0).call(&quota).await.unwrap();
+    let acme = other.client(0).with_token(acme.token().unwrap());
+    until("the token is known", async || acme.machines().await.is_ok()).await;
     retried(async || acme.call(&post("/v1/machines/vole/suspend")).await).await;
-    until("its host has measured the machine", async || !other.objects("usage/").await.is_empty())
-        .await;
+    let is_measured = async || !other.objects("usage/host-").await.is_empty();
+    until("its host has measured the machine", is_measured).await;
     assert_eq!((stored(&acme).await, &usage(&acme).await["machines"]), (tagged, &json!(1)));
     assert_eq!(acme.send(&post("/v1/machines").json(&json!({}))).await.unwrap().status, 429);
 }

@@ -3,7 +3,9 @@
 //! An item's packs become side packs of the position where its birth will go. Until that birth no
 //! host touches them for as long as more keep coming, and a rerun finds what is there already.
 //! The birth then names them all in one conditional write. A machine is born with no owner, and
-//! the hosts take it over like any orphan.
+//! the hosts take it over like any orphan. The packs that items share go into [`pools`] first.
+
+mod pools;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,11 +20,17 @@ use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
 use roost_types::{Env, Epoch, Kind, LogName, Name, Position, Purpose};
 
+use self::pools::{Lineage, Pools};
 use crate::backup::{Backup, Catalog};
 use crate::check::Checker;
+use crate::documents::{Documents, Restorer};
 use crate::item::{self, Item};
 use crate::progress::Progress;
 use crate::tuning::{CLAIM_TIMEOUT, CLASS, PACKS_AT_ONCE};
+
+const UNFINISHED: &str = "the import is not finished. Run it again once this is put right";
+/// A birth's nonce ends in so many bits that tell which life of a pool it pins.
+const POOL_BITS: u32 = 24;
 
 /// Verifies the settings and every chunk of `items` in the backup.
 pub async fn check_backup(backup: &Backup, items: &[&Item]) -> anyhow::Result<()> {
@@ -45,12 +53,23 @@ pub async fn run(
     backup: &Backup,
     catalog: &Catalog,
     items: &[&Item],
+    documents: &Documents,
 ) -> anyhow::Result<()> {
     let fence = Fence::new(env.clone(), bucket.clone());
     let fleet = fence.check_fleet(|_| Vec::new()).await.context("cannot use the bucket")?;
     let is_same_fleet = fleet.is_some_and(|fleet| fleet.id == backup.fleet_id);
-    let progress = Progress::new();
-    let importer = Importer { env, fence, bucket, backup, catalog, is_same_fleet, progress };
+    let importer = Importer {
+        env,
+        fence,
+        bucket: &bucket,
+        backup,
+        catalog,
+        is_same_fleet,
+        with_tokens: documents.machines_with_tokens(),
+        pools: Pools::new(items, &backup.fleet_id),
+        checker: Checker::new(&bucket),
+        progress: Progress::new(),
+    };
     let due = importer.not_yet_imported(items).await?;
     check_backup(backup, &due).await?;
 
@@ -67,30 +86,32 @@ pub async fn run(
     let writable = crate::retried(async || importer.check_writable().await).await;
     writable.context("cannot write to the fleet's bucket")?;
     // What was imported before is included, so that a rerun gives the fleet a key that it has lost.
-    let keys = async || crate::keys::import(&importer.fence, backup, catalog, items).await;
+    let users = crate::keys::users(items, documents);
+    let keys = async || crate::keys::import(&importer.fence, backup, catalog, &users).await;
     let keyless = crate::retried(keys).await.context("cannot copy the backup's data keys")?;
-    let (machines, others): (Vec<&Item>, Vec<&Item>) =
-        due.iter().partition(|item| item.log.kind == Kind::Machine);
-    for (what, items) in [("Volumes and images", others), ("Machines", machines)] {
-        let import = async |item: &Item| importer.import(item).await;
-        let problems =
-            importer.fence.with_notice(each(&importer.progress, what, &items, import)).await;
-        crate::ensure_none(
-            &problems,
-            "the import is not finished. Run it again once these are put right",
-        )?;
-    }
-    // A host does this in the background, which would not outlast this process.
-    let note = async |item: &Item| importer.note_birth(item).await;
-    let problems = each(&importer.progress, "Noting the births", items, note).await;
-    crate::ensure_none(&problems, "the import is not finished. Run it again")?;
+    let fleet = importer.fence.read_fleet(CLASS).await?.context("the fleet has gone")?;
+    let mut restorer =
+        Restorer::new(env, &importer.fence, documents, [&backup.fleet_id, &fleet.id]);
+    let bring = async {
+        restorer.bring_all_but_tokens().await.context(UNFINISHED)?;
+        importer.bring_items(&due, items).await?;
+        restorer.bring_tokens().await.context(UNFINISHED)
+    };
+    importer.fence.with_notice(bring).await?;
     let (count, copied) = (item::count(&due), importer.progress.copied());
     println!("imported from export {}: {count}; {copied} copied", catalog.number);
     if due.len() < items.len() {
         println!("{} more had been imported before, and were left alone", items.len() - due.len());
     }
+    restorer.print_outcome();
+    if !importer.is_same_fleet && !crate::keys::needed_by(&users).is_empty() {
+        println!(
+            "secrets and other values stay encrypted under the exported fleet's cluster key. If this \
+             fleet has another, start one host once with that key in ROOST_CLUSTER_KEY_ALSO"
+        );
+    }
     // To refuse these machines would lose their disks and memory as well.
-    crate::ensure_none(&keyless, "these were imported, but their variables and headers may be lost")
+    crate::ensure_none(&keyless, "these were imported, but their encrypted values may be lost")
 }
 
 /// Does `work` on every item, and returns what went wrong.
@@ -116,34 +137,59 @@ enum Stage {
     Unborn(Option<Tail>),
     /// An image has been born, and has yet to be made ready.
     Unready(Record),
-    Done,
+    Done(Record),
 }
 
 struct Importer<'a> {
     env: &'a Env,
     fence: Fence,
-    bucket: Bucket,
+    bucket: &'a Bucket,
     backup: &'a Backup,
     catalog: &'a Catalog,
     /// Whether the backup was made of this very fleet.
     is_same_fleet: bool,
+    /// The machines that the tokens which it brings are for.
+    with_tokens: BTreeSet<&'a Name>,
+    pools: Pools,
+    /// It verifies what has been uploaded.
+    checker: Checker<'a>,
     progress: Progress,
 }
 
 impl Importer<'_> {
+    /// Brings those of `all` that are `due`.
+    async fn bring_items(&self, due: &[&Item], all: &[&Item]) -> anyhow::Result<()> {
+        let (machines, others): (Vec<&Item>, Vec<&Item>) =
+            due.iter().partition(|item| item.log.kind == Kind::Machine);
+        let (import, progress) = (async |item: &Item| self.import(item).await, &self.progress);
+        crate::ensure_none(
+            &each(progress, "Volumes and images", &others, import).await,
+            UNFINISHED,
+        )?;
+        crate::ensure_none(&each(progress, "Machines", &machines, import).await, UNFINISHED)?;
+        // A host does this in the background, which would not outlast this process.
+        let note = async |item: &Item| self.note_birth(item).await;
+        crate::ensure_none(&each(progress, "Noting the births", all, note).await, UNFINISHED)?;
+        let delete = async |pool: &Item| self.delete_pool(pool).await;
+        crate::ensure_none(
+            &each(progress, "Finishing", &self.pools.items(), delete).await,
+            UNFINISHED,
+        )
+    }
+
     /// Fails if something else has one of the names. This writes nothing.
     async fn not_yet_imported<'i>(&self, items: &[&'i Item]) -> anyhow::Result<Vec<&'i Item>> {
         let done = parking_lot::Mutex::new(BTreeSet::new());
         let look = async |item: &Item| {
-            if let Stage::Done = self.stage(item).await? {
+            if let Stage::Done(_) = self.stage(item).await? {
                 done.lock().insert(item.log.clone());
                 return Ok(());
             }
             self.refuse_namesake(item).await?;
             if let Some(volume) = item.volume()
-                && let Ok(Stage::Done) = self.stage(&self.catalog.items[&volume]).await
+                && let Ok(Stage::Done(_)) = self.stage(&self.catalog.items[&volume]).await
                 && let Err(error) = self.untouched_volume(&volume, item).await
-                && !matches!(self.stage(item).await?, Stage::Done)
+                && !matches!(self.stage(item).await?, Stage::Done(_))
             {
                 return Err(error);
             }
@@ -192,45 +238,58 @@ impl Importer<'_> {
         };
         match (&last.state, self.request(item)) {
             (State::Tombstone(_), _) => Ok(Stage::Unborn(tail)),
-            (State::Machine(it), request) if it.receipt.request == request => Ok(Stage::Done),
-            (State::Volume(it), request) if it.request == request => Ok(Stage::Done),
-            (State::Image(it), _) if it.birth == self.birth(item, it.birth.position) => {
-                Ok(if it.is_ready { Stage::Done } else { Stage::Unready(last.clone()) })
+            (State::Machine(it), request) if it.receipt.request == request => {
+                Ok(Stage::Done(last.clone()))
             }
+            (State::Volume(it), request) if it.request == request => Ok(Stage::Done(last.clone())),
+            (State::Image(it), _) if self.is_birth_of(item, it.birth) => Ok(if it.is_ready {
+                Stage::Done(last.clone())
+            } else {
+                Stage::Unready(last.clone())
+            }),
             _ => bail!("the fleet has one of that name. Delete it, or name only the others"),
         }
     }
 
     async fn import(&self, item: &Item) -> anyhow::Result<()> {
-        let log = self.fence.log(item.log.clone());
         // Each claim is followed by another look at the log, which shows who won.
         for _ in 0..CLAIM_ATTEMPTS + 3 {
-            match self.stage(item).await? {
-                Stage::Done => return Ok(()),
-                // `write_birth` needs a tombstone to lead the hosts to a volume.
-                Stage::Unborn(None) if item.log.kind == Kind::Volume => {
-                    let (Ok(()) | Err(Fenced)) = self
-                        .in_time(log.pad_past(None, Some(Position::default()), CLASS))
-                        .await??;
-                }
-                Stage::Unborn(tail) => {
-                    let moved = self.upload(&log, item, tail.as_ref()).await?;
-                    let last = tail.as_ref().map(|tail| &tail.record);
-                    if self.write_birth(&log, item, moved, last).await?.is_ok()
-                        && item.log.kind != Kind::Image
-                    {
-                        return Ok(());
-                    }
-                }
-                Stage::Unready(last) => {
-                    let image = last.image().expect("only an image is unready").clone();
-                    let ready = State::Image(Box::new(Image { is_ready: true, ..image }));
-                    let (Ok(_) | Err(Fenced)) =
-                        self.in_time(log.claim(Some(&last), last.epoch, ready, CLASS)).await?;
-                }
+            let stage = self.stage(item).await?;
+            let pools = match stage {
+                Stage::Done(_) => return Ok(()),
+                Stage::Unborn(_) => self.bring_pools(item).await?,
+                Stage::Unready(_) => Lineage::default(),
+            };
+            if self.advance(item, stage, &pools).await? {
+                return Ok(());
             }
         }
         bail!("something else keeps using that name")
+    }
+
+    /// Makes one claim in the item's log. Returns whether that is known to have finished its import.
+    async fn advance(&self, item: &Item, stage: Stage, pools: &Lineage) -> anyhow::Result<bool> {
+        let log = self.fence.log(item.log.clone());
+        match stage {
+            Stage::Done(_) => Ok(true),
+            // `write_birth` needs a tombstone to lead the hosts to a volume.
+            Stage::Unborn(None) if item.log.kind == Kind::Volume => {
+                let pad = log.pad_past(None, Some(Position::default()), CLASS);
+                let (Ok(()) | Err(Fenced)) = self.in_time(pad).await??;
+                Ok(false)
+            }
+            Stage::Unborn(tail) => {
+                let moved = self.upload(&log, item, tail.as_ref(), pools).await?;
+                let last = tail.as_ref().map(|tail| &tail.record);
+                let born = self.write_birth(&log, item, moved, last, pools).await?;
+                Ok(born.is_ok() && item.log.kind != Kind::Image)
+            }
+            Stage::Unready(last) => {
+                let image = last.image().expect("only an image is unready").clone();
+                let ready = State::Image(Box::new(Image { is_ready: true, ..image }));
+                Ok(self.in_time(log.claim(Some(&last), last.epoch, ready, CLASS)).await?.is_ok())
+            }
+        }
     }
 
     /// Makes the index say that the item was born, so that the loss of its log would be noticed.
@@ -243,25 +302,42 @@ impl Importer<'_> {
         Ok(())
     }
 
+    /// Where a pack of `item` goes, if the item is born at `position` and pins these `pools`.
+    fn destination(
+        &self,
+        item: &Item,
+        position: Position,
+        pools: &Lineage,
+        pack: &PackId,
+    ) -> PackId {
+        let (holder, position) = self.pools.holder_of(pack, pools).unwrap_or((item, position));
+        PackId { log: holder.log.clone(), position, side: Some(self.tag(holder, pack)) }
+    }
+
     /// Puts the item's packs where the next birth in `log` can name them, and verifies them there.
-    async fn upload(&self, log: &Log, item: &Item, tail: Option<&Tail>) -> anyhow::Result<Item> {
+    async fn upload(
+        &self,
+        log: &Log,
+        item: &Item,
+        tail: Option<&Tail>,
+        pools: &Lineage,
+    ) -> anyhow::Result<Item> {
         let position = tail.map(|tail| tail.record.next()).unwrap_or_default();
         if let Some(tail) = tail {
             log.delete_aborted_upload(&tail.record, &tail.objects).await?;
         }
-        let rename =
-            |pack: &PackId| PackId { side: Some(self.tag(item, pack)), ..log.entry(position) };
+        let rename = |pack: &PackId| self.destination(item, position, pools, pack);
         let moved = item.with_packs_renamed(rename);
         let sources: BTreeMap<_, _> =
             item.packs().into_iter().map(|it| (rename(&it), it)).collect();
         let present = BTreeSet::from_iter(log.objects(position, CLASS).await?);
         let mut wanted: BTreeSet<_> = moved.packs().difference(&present).cloned().collect();
-        let checker = Checker::new(&self.bucket);
-        // The second turn replaces whatever an earlier run left damaged.
+        wanted.retain(|pack| pack.log == item.log);
+        // The second turn replaces whatever is damaged, in a pool too.
         for _ in 0..2 {
             let copies = stream::iter(&wanted).map(|pack| self.copy_pack(&sources[pack], pack));
             copies.buffer_unordered(PACKS_AT_ONCE).try_collect::<()>().await?;
-            wanted = checker.bad_packs(&moved, &[]).await?;
+            wanted = self.checker.bad_packs(&moved, &[]).await?;
             if wanted.is_empty() {
                 return Ok(moved);
             }
@@ -284,9 +360,10 @@ impl Importer<'_> {
         item: &Item,
         moved: Item,
         last: Option<&Record>,
+        pools: &Lineage,
     ) -> anyhow::Result<Result<(), Fenced>> {
         let position = last.map(Record::next).unwrap_or_default();
-        let (birth, request) = (self.birth(item, position), self.request(item));
+        let (birth, request) = (self.birth(item, position, pools), self.request(item));
         self.fence.write_intent(&Intent { log: item.log.clone(), position }, CLASS).await?;
         // The replicas may have the row of a lost volume of this name, and no host's death would put
         // that in doubt. A row explains only one intent record, so a second has it looked up.
@@ -294,10 +371,24 @@ impl Importer<'_> {
             let intent = Intent { log: item.log.clone(), position: tombstone.position };
             self.fence.write_intent(&intent, CLASS).await?;
         }
+        let origin = self.pools.origin(pools);
+        if let Some(origin) = &origin {
+            let is_open = || self.fence.is_open(origin, CLASS);
+            if !self.fence.pin_checked_by(origin, &item.log, birth, CLASS, is_open).await? {
+                self.pools.note_gone(pools);
+                return Ok(Err(Fenced));
+            }
+        }
         let (mut state, mut epoch) = (moved.record.state, Epoch::default());
         match &mut state {
             State::Machine(machine) => {
                 epoch = self.first_epoch(item, last);
+                // A life that the fleet has seen end stays ended, and so do its tokens.
+                let (life, is_free) = (machine.life(), last.and_then(Record::next_mark).is_none());
+                let goes_on = is_free && Record::next_epoch(last) <= life.unmarked().0;
+                let has_tokens = self.with_tokens.contains(&item.log.name);
+                (machine.kept_life, machine.mark) = ((goes_on && has_tokens).then_some(life), None);
+                machine.origin = origin;
                 self.renew(machine, birth, request, epoch);
                 if let Some(volume) = item.volume() {
                     let holder = Holder { machine: item.log.name.clone(), birth };
@@ -311,8 +402,12 @@ impl Importer<'_> {
                     }
                 }
             }
-            State::Volume(volume) => (volume.birth, volume.request) = (birth, request),
-            State::Image(image) => (image.birth, image.is_ready) = (birth, false),
+            State::Volume(volume) => {
+                (volume.birth, volume.request, volume.origin) = (birth, request, origin)
+            }
+            State::Image(image) => {
+                (image.birth, image.is_ready, image.parent) = (birth, false, origin)
+            }
             _ => unreachable!("an item is a machine, a volume or an image"),
         }
         Ok(self.in_time(log.claim(last, epoch, state, CLASS)).await?.map(drop))
@@ -327,7 +422,8 @@ impl Importer<'_> {
         let named = checkpoints
             .filter_map(|it| it.id.rsplit_once('-')?.1.parse::<u32>().ok())
             .map(|it| Epoch(it.into()));
-        let used = named.chain(self.is_same_fleet.then_some(item.record.epoch));
+        let goes_on = self.is_same_fleet || self.with_tokens.contains(&item.log.name);
+        let used = named.chain(goes_on.then_some(item.record.epoch));
         used.map(Epoch::next).fold(next, Epoch::max)
     }
 
@@ -375,6 +471,15 @@ impl Importer<'_> {
         let (last, volume) = self.untouched_volume(name, machine).await?;
         match &volume.holder {
             Some(held) if *held == holder => return Ok(Ok(())),
+            // Another run meant the same birth to pin another pool. It must not land without its volume.
+            Some(held)
+                if (&held.machine, held.birth.position)
+                    == (&holder.machine, holder.birth.position) =>
+            {
+                let intent = Intent { log: machine.log.clone(), position: holder.birth.position };
+                self.in_time(self.fence.abort_birth(&intent, CLASS)).await??;
+                return Ok(Err(Fenced));
+            }
             // Another run has gone on to a later birth, so the position of this one is taken.
             Some(held) if !self.is_over(held).await? => return Ok(Err(Fenced)),
             _ => {}
@@ -402,7 +507,7 @@ impl Importer<'_> {
             format!("{name} has changed since it was imported. Delete it, and import both again")
         })?;
         if let Some(holder) = &volume.holder
-            && holder.birth != self.birth(machine, holder.birth.position)
+            && !self.is_birth_of(machine, holder.birth)
         {
             ensure!(
                 self.is_over(holder).await?,
@@ -425,9 +530,16 @@ impl Importer<'_> {
         RequestId(self.digest(&format!("request {log} {} {}", record.position, record.nonce)))
     }
 
-    fn birth(&self, Item { log, record }: &Item, position: Position) -> Birth {
+    /// A pin stays for as long as its birth is on record, so births that pin different pools must differ.
+    fn birth(&self, Item { log, record }: &Item, position: Position, pools: &Lineage) -> Birth {
         let digest = self.digest(&format!("birth {log} {} {position}", record.nonce));
-        Birth { position, nonce: u64::from_le_bytes(digest) }
+        let of_pool = pools.pinned().map_or(0, |(_, birth)| birth.nonce % (1 << POOL_BITS));
+        Birth { position, nonce: u64::from_le_bytes(digest) ^ of_pool }
+    }
+
+    fn is_birth_of(&self, item: &Item, birth: Birth) -> bool {
+        let alone = self.birth(item, birth.position, &Lineage::default());
+        alone.nonce >> POOL_BITS == birth.nonce >> POOL_BITS
     }
 
     /// Side packs that had consecutive tags keep them, because a manifest stores those compactly.

@@ -1,0 +1,115 @@
+//! What an export of a whole fleet has besides its items: projects, tokens, secrets, webhooks and usage.
+//!
+//! Secrets' values and webhooks' keys stay encrypted, and a token is only the record that it stands.
+
+mod export;
+mod import;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roost_fence::data_keys;
+use roost_fence::project::Project;
+use roost_fence::secret::Secret;
+use roost_fence::sources::Sources;
+use roost_fence::usage::Spent;
+use roost_fence::webhooks::Webhook;
+use roost_types::{HostName, Life, Name};
+use serde::{Deserialize, Serialize};
+
+pub use self::import::Restorer;
+use crate::item::counted;
+use crate::keys::Users;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Documents {
+    operator: Space,
+    projects: BTreeMap<Name, ProjectCopy>,
+    /// What projects have used on each host.
+    usage: BTreeMap<HostName, BTreeMap<Name, Spent>>,
+    /// What the fleet had and the export could not read, each with the reason.
+    pub left_out: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct ProjectCopy {
+    record: Project,
+    sources: Sources,
+    space: Space,
+}
+
+/// What one project has, or the operator.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Space {
+    /// Only those that stood. A token that is on no record opens nothing.
+    tokens: BTreeMap<Name, TokenCopy>,
+    secrets: Vec<Secret>,
+    webhooks: BTreeMap<Name, Webhook>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct TokenCopy {
+    machines: Vec<Name>,
+    lives: Vec<Life>,
+    expires_unix_ms: u64,
+    maker: Option<Name>,
+}
+
+/// Says whose a secret or a webhook is, as in "secret acme/key".
+fn title(what: &str, project: Option<&Name>, name: &impl std::fmt::Display) -> String {
+    project.map_or(format!("{what} {name}"), |project| format!("{what} {project}/{name}"))
+}
+
+impl Documents {
+    fn spaces(&self) -> impl Iterator<Item = (Option<&Name>, &Space)> {
+        let projects = self.projects.iter().map(|(name, it)| (Some(name), &it.space));
+        [(None, &self.operator)].into_iter().chain(projects)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// The machines that tokens are for.
+    pub fn machines_with_tokens(&self) -> BTreeSet<&Name> {
+        self.spaces().flat_map(|(_, it)| it.tokens.values()).flat_map(|it| &it.machines).collect()
+    }
+
+    /// The secrets and the webhooks, each with the data keys that it needs.
+    pub fn users_of_keys(&self) -> Users {
+        let mut users = Users::new();
+        for (project, space) in self.spaces() {
+            for secret in &space.secrets {
+                let values = secret.request.iter().chain([&secret.value]);
+                let ids = values.filter_map(|it| data_keys::id_in(it)).collect();
+                users.push((title("secret", project, &secret.name), ids));
+            }
+            for (name, webhook) in &space.webhooks {
+                let ids = data_keys::id_in(&webhook.settings.secret).into_iter().collect();
+                users.push((title("webhook", project, name), ids));
+            }
+        }
+        users
+    }
+
+    /// Says how many of each kind there are.
+    pub fn count(&self) -> String {
+        let sum = |of: fn(&Space) -> usize| self.spaces().map(|(_, space)| of(space)).sum();
+        let users = BTreeSet::from_iter(self.usage.values().flat_map(BTreeMap::keys));
+        format!(
+            "{}, {}, {}, {}, and the usage of {}",
+            counted(self.projects.len(), "project"),
+            counted(sum(|it| it.tokens.len()), "token"),
+            counted(sum(|it| it.secrets.len()), "secret"),
+            counted(sum(|it| it.webhooks.len()), "webhook"),
+            counted(users.len(), "project"),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn fixtures() {
+        roost_fixtures::check_json::<super::Documents>("backup-documents");
+    }
+}
