@@ -10,8 +10,15 @@ const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [300, 124, 40, 8, 104];
 const readings = [];
 const history = { requests: [], waits: [], calls: [], bytes: [] };
 
+/** A host that has --admin-listen gives its metrics here only to the operator, at another path. */
+let path = "/metrics";
+
 export async function showPlots() {
-  const text = await read("/metrics");
+  const text = await read(path).catch((error) => {
+    if (![401, 403, 404].includes(error.status)) throw error;
+    path = "/dashboard/metrics";
+  });
+  if (text === undefined) return;
   const lines = text.matchAll(/^(roost_\S+) (\S+)$/gm);
   const values = new Map([...lines].map(([, series, value]) => [series, Number(value)]));
   readings.push({ seconds: performance.now() / 1000, values });

@@ -218,6 +218,9 @@ pub const KEYS_CHECK_INTERVAL: Duration = Duration::from_secs(300);
 /// A host that starts waits this long for them, beside its wait for a lease.
 pub const KEYS_STARTUP_WAIT: Duration = Duration::from_secs(2);
 
+/// How many connections to `--admin-listen` are served at once.
+pub const MAX_ADMIN_CONNECTIONS: usize = 16;
+
 // The audit log.
 
 /// What the lines of calls whose tokens cannot be checked yet may take up. That is some 14,000 of them.

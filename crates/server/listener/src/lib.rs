@@ -24,6 +24,7 @@ mod kept_bodies;
 mod meter;
 mod pings;
 mod protocols;
+mod proxy_protocol;
 mod records;
 mod remainder;
 mod repoll;
@@ -40,6 +41,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use http::{Request, Response, Version};
+use ipnet::IpNet;
 use roost_peer::STREAM_ACK_TIMEOUT_MS;
 use roost_types::{Instant, TraceId};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -95,10 +97,12 @@ pub trait Handler: Send + Sync + 'static {
     ) -> impl Future<Output = Response<Body>> + Send;
 }
 
-/// Serves clients until its port is closed, and then until their requests are answered.
+/// Serves clients until its port is closed, and then until their requests are answered. A connection from
+/// one of the `balancers` must begin with a header of the PROXY protocol, and counts as from the client in that.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
+    balancers: Vec<IpNet>,
     handler: Arc<impl Handler>,
     max_connections: usize,
     Closing { earlier, later }: Closing,
@@ -107,6 +111,7 @@ pub async fn serve(
     let mut port = Port {
         listener,
         tls,
+        balancers,
         unaccepted: SocketAge::of_listener(handler.poll_clock()),
         handler: handler.clone(),
         max_connections,
@@ -138,6 +143,7 @@ pub async fn serve(
 struct Port<H> {
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
+    balancers: Vec<IpNet>,
     unaccepted: Arc<SocketAge>,
     handler: Arc<H>,
     max_connections: usize,
@@ -172,6 +178,9 @@ impl<H: Handler> Port<H> {
             let handler = self.handler.clone();
             let accepted = Accepted { socket, from, account, received, age, notices, handler };
             match &self.tls {
+                tls if self.balancers.iter().any(|range| range.contains(&from)) => {
+                    tasks.spawn(serve_proxied(tls.clone(), stream, accepted))
+                }
                 None => tasks.spawn(serve_http(stream, accepted)),
                 Some(tls) => tasks.spawn(serve_https(tls.clone(), stream, accepted)),
             };
@@ -190,6 +199,24 @@ struct Accepted<H> {
     age: Arc<SocketAge>,
     notices: Notices,
     handler: Arc<H>,
+}
+
+async fn serve_proxied(
+    tls: Option<TlsAcceptor>,
+    mut stream: ClientStream,
+    mut accepted: Accepted<impl Handler>,
+) {
+    let header =
+        Box::pin(tokio::time::timeout(OPENING_TIMEOUT, proxy_protocol::read_client(&mut stream)));
+    let header = accepted.received.unless_cut(header);
+    match accepted.notices.shutdown.token().run_until_cancelled(header).await.flatten() {
+        Some(Ok(Ok(client))) => accepted.from = client.unwrap_or(accepted.from),
+        _ => return metrics::counter!("roost_proxy_headers_failed_total").increment(1),
+    }
+    match tls {
+        None => Box::pin(serve_http(stream, accepted)).await,
+        Some(tls) => Box::pin(serve_https(tls, stream, accepted)).await,
+    }
 }
 
 async fn serve_https(tls: TlsAcceptor, mut stream: ClientStream, accepted: Accepted<impl Handler>) {

@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
+use crate::admin::audit_lines;
 use crate::harness::*;
 
 const GUIDE: &str = include_str!("../../../../../docs/guide/installing.md");
@@ -33,6 +34,10 @@ struct Site {
 
 impl Site {
     async fn start() -> Self {
+        Self::with_proxy_protocol(false).await
+    }
+
+    async fn with_proxy_protocol(is_spoken: bool) -> Self {
         let fleet = Fleet::start(FleetSpec::new(ROOST, 0)).await.unwrap();
         let write = |name: &str, text: String| {
             std::fs::write(fleet.dir().join(name), text).unwrap();
@@ -49,6 +54,13 @@ impl Site {
 
         let at = |port| SocketAddr::new(fleet.client(Member::Bucket).addr().ip(), port);
         let mut config = in_guide("```haproxy\n", "```").to_owned();
+        if is_spoken {
+            let flags = ["--proxy-protocol-from", "127.0.0.2/32", "--log-format", "json"];
+            host.process.args.extend(flags.map(String::from));
+            let more = in_guide("```text\n    default-server ", "\n");
+            let line = format!("    default-server source 127.0.0.2 {more}\nlisten roost");
+            config = config.replace("listen roost", &line);
+        }
         for index in 0..3 {
             fleet.add_host(host.clone()).await.unwrap();
             let address = fleet.client(index).addr().to_string();
@@ -122,6 +134,16 @@ async fn haproxy_with_the_guides_settings_gives_hosts_each_clients_own_connectio
         ids.push(u64::from_str_radix(answer.header("roost-request-id").unwrap(), 16).unwrap());
     }
     assert_eq!(ids, Vec::from_iter((0..4).map(|turn| ids[0].wrapping_add(turn))));
+}
+
+#[tokio::test]
+async fn haproxy_with_the_guides_proxy_protocol_gives_hosts_each_clients_address() {
+    let site = Site::with_proxy_protocol(true).await;
+    site.await_all_up().await;
+    site.front.make("vole").await;
+    let lines = || (0..3).flat_map(|host| audit_lines(&site.fleet, host, &["path", "client"]));
+    until("the call is logged", async || lines().count() > 0).await;
+    assert_eq!(lines().next().unwrap(), json!(["/v1/machines", "127.0.0.1"]));
 }
 
 /// P1333.

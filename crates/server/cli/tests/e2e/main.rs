@@ -8,6 +8,7 @@
 mod harness;
 
 mod addresses;
+mod admin;
 mod api;
 mod backups;
 mod bad_input;

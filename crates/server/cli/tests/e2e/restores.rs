@@ -28,7 +28,8 @@ async fn field(client: &Client, path: &str, pointer: &str) -> Value {
 }
 
 async fn awake_s(operator: &Client, project: &str) -> f64 {
-    let usage = field(operator, &format!("/v1/usage?project={project}"), "/projects/0/awake_seconds").await;
+    let usage =
+        field(operator, &format!("/v1/usage?project={project}"), "/projects/0/awake_seconds").await;
     usage.as_f64().unwrap()
 }
 

@@ -218,8 +218,23 @@ pub fn check_health(node: Option<&Node>, is_leaving: bool) -> roost_types::Resul
 
 /// This host's metrics
 #[utoipa::path(get, path = "/metrics", tag = "host",
-    responses((status = 200, description = "Prometheus text", body = String)))]
-pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    responses((status = 200, description = "Prometheus text", body = String),
+        (status = 404, description = "It serves them at its `--admin-listen` instead", body = ErrorBody)))]
+pub async fn metrics(State(api): State<Arc<Api>>) -> Reply<impl IntoResponse> {
+    if api.has_admin_port {
+        return Err(Code::NotFound
+            .because("this host serves /metrics at its --admin-listen")
+            .into());
+    }
+    Ok(render_metrics(&api))
+}
+
+/// The operator's browser may not reach `--admin-listen`.
+pub async fn metrics_for_plots(State(api): State<Arc<Api>>, _: Call) -> impl IntoResponse {
+    render_metrics(&api)
+}
+
+pub fn render_metrics(api: &Api) -> impl IntoResponse + use<> {
     crate::metrics::read_process();
     api.node.get().into_iter().for_each(Node::measure_storage);
     let zones = api.node.get().into_iter().flat_map(Node::zones);

@@ -20,7 +20,7 @@ use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE};
 use roost_types::{Code, Env};
 
 use super::extract::{AnyToken, Reply, bad, bearer};
-use super::{Api, CallRoom};
+use super::{Api, CallRoom, ClientAddress};
 use crate::error::starting;
 use crate::tuning::MCP_BODY_TIMEOUT;
 
@@ -42,6 +42,7 @@ async fn serve(
         headers: kept
             .filter_map(|name| Some((name.clone(), call.headers().get(name)?.clone())))
             .collect(),
+        client: call.extensions().get().copied(),
         _room: call.extensions().get().cloned(),
     });
     let token = String::from_utf8_lossy(bearer(call.headers()).unwrap_or_default()).into();
@@ -88,6 +89,7 @@ struct OnBehalf {
     own_host: Arc<dyn Transport>,
     /// How the client has reached this host, which a link is made from.
     headers: HeaderMap,
+    client: Option<ClientAddress>,
     /// A tool goes on after the head of its answer has been sent.
     _room: Option<Arc<CallRoom>>,
 }
@@ -96,6 +98,7 @@ struct OnBehalf {
 impl Transport for OnBehalf {
     async fn send(&self, mut request: http::Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
         request.headers_mut().extend(self.headers.clone());
+        self.client.inspect(|&client| _ = request.extensions_mut().insert(client));
         self.own_host.send(request).await
     }
 }

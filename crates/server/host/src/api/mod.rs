@@ -33,7 +33,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
+use axum::extract::State;
 use axum::response::IntoResponse;
+use axum::routing::get;
 use http::{Method, StatusCode};
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_image::Builds;
@@ -43,7 +45,7 @@ use roost_types::{Code, Env};
 use tokio_util::sync::CancellationToken;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub use self::audit::TARGET as AUDIT_TARGET;
+pub use self::audit::{ClientAddress, GuestCall, TARGET as AUDIT_TARGET};
 pub use self::extract::ArrivedAt;
 pub use self::fleet::check_health;
 use self::gone_hosts::LastSeen;
@@ -60,7 +62,7 @@ use crate::tuning::NOTE_HOSTS_EVERY;
 pub struct Api {
     env: Env,
     domain: String,
-    tokens: Arc<Tokens>,
+    pub tokens: Arc<Tokens>,
     metrics: PrometheusHandle,
     node: OnceLock<Node>,
     builds: OnceLock<Builds>,
@@ -68,6 +70,7 @@ pub struct Api {
     vault: OnceLock<Arc<Vault>>,
     own_host: OnceLock<Arc<dyn Transport>>,
     has_tls: bool,
+    has_admin_port: bool,
     pub is_leaving: Arc<AtomicBool>,
     /// Ends the streams of events, which would otherwise hold up a restart in place.
     pub end_of_following: CancellationToken,
@@ -89,6 +92,7 @@ impl Api {
             vault: OnceLock::new(),
             own_host: OnceLock::new(),
             has_tls: false,
+            has_admin_port: false,
             is_leaving: Arc::default(),
             end_of_following: CancellationToken::new(),
             calls: CallLimit::new(),
@@ -99,6 +103,11 @@ impl Api {
     /// Says whether clients reach it with TLS, for the URLs that it gives them.
     pub fn with_tls(self, has_tls: bool) -> Self {
         Self { has_tls, ..self }
+    }
+
+    /// Says whether `/metrics` is served elsewhere, by [`admin_router`].
+    pub fn with_admin_port(self, has_admin_port: bool) -> Self {
+        Self { has_admin_port, ..self }
     }
 
     /// Says how MCP's tools reach this host.
@@ -194,11 +203,21 @@ pub fn router(api: Arc<Api>) -> Router {
     Router::from(routes())
         .route_layer(axum::middleware::map_request_with_state(api.clone(), undeclared::prepare))
         .merge(dashboard::routes())
+        .route("/dashboard/metrics", get(fleet::metrics_for_plots))
         .merge(e2b::routes())
         .merge(mcp::routes())
         .fallback(no_path)
         .method_not_allowed_fallback(no_method)
         .layer(axum::middleware::from_fn(audit::record))
+        .with_state(api)
+}
+
+/// Serves `--admin-listen`.
+pub fn admin_router(api: Arc<Api>) -> Router {
+    let metrics = async |State(api): State<Arc<Api>>| fleet::render_metrics(&api);
+    Router::new()
+        .route("/healthz", get(fleet::health))
+        .route("/metrics", get(metrics))
         .with_state(api)
 }
 

@@ -282,7 +282,7 @@ impl Tokens {
     }
 
     /// Hashes are compared, in constant time, so timing tells nothing of a token, even its length.
-    fn is_operators(&self, token: &[u8]) -> bool {
+    pub fn is_operators(&self, token: &[u8]) -> bool {
         let hash = blake3::hash(token);
         self.signers().any(|it| hash == it.operator)
     }

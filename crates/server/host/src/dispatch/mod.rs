@@ -1,5 +1,6 @@
 //! Gives each request to the ingress if it is for a machine's address, and otherwise to the API.
 
+pub mod admin;
 mod contained_body;
 mod late_requests;
 mod own_host;
@@ -24,11 +25,12 @@ use tower_service::Service;
 
 use self::contained_body::ContainedBody;
 pub use self::late_requests::LateRequests;
+use self::own_host::IsAuditedAlready;
 pub use self::own_host::OwnHost;
 pub use self::request_log::RequestLog;
 use self::request_log::Subject;
-use crate::api::{ArrivedAt, CallRoom, MCP_PATH, check_health};
-use crate::auth::{Caller, is_public};
+use crate::api::{ArrivedAt, CallRoom, ClientAddress, GuestCall, MCP_PATH, check_health};
+use crate::auth::{Caller, Tokens, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::error::{Reason, error_response, spread_retries, starting};
 use crate::ingress::{
@@ -42,6 +44,7 @@ pub struct Dispatcher {
     pub env: Env,
     pub domain: String,
     pub entrance: Entrance,
+    pub tokens: Arc<Tokens>,
     pub poll_clock: Arc<PollClock>,
     pub request_log: RequestLog,
     pub api: Router,
@@ -155,7 +158,7 @@ impl Dispatcher {
                 Box::pin(self.redeem(url, named, request.headers_mut(), arrived)).await
             }
             (None, Some(named)) => named,
-            (None, None) => return self.call_api(id, request, arrived).await,
+            (None, None) => return self.call_api(id, request, client, arrived).await,
         };
         let (port, machine) = match found {
             Ok(found) => found,
@@ -166,6 +169,11 @@ impl Dispatcher {
             agent::drop_apis_secrets(request.headers_mut());
         }
         agent::adopt_token(request.headers_mut(), port);
+        let sender = client.sender(request.headers());
+        let audited = match request.extensions().get::<IsAuditedAlready>() {
+            None => GuestCall::begin(&self.tokens, id, (&machine, port), &mut request, sender),
+            Some(_) => None,
+        };
         let node = || self.ingress.get().map(|ingress| ingress.node());
         let is_refused = node().is_none()
             && !request.headers().contains_key(TOKEN)
@@ -185,6 +193,7 @@ impl Dispatcher {
             None => Err(starting()),
         };
         let mut response = outcome.unwrap_or_else(|error| error_response(&error).map(whole));
+        audited.into_iter().for_each(|call| call.end(&response));
         drop_shared_cookies(response.headers_mut(), &self.domain);
         if is_at_apis_origin {
             agent::confine(response.headers_mut());
@@ -213,6 +222,7 @@ impl Dispatcher {
         &self,
         id: TraceId,
         mut request: Request<ClientBody>,
+        client: Client,
         arrived: Instant,
     ) -> Response<Body> {
         // HTTP/2 may split the one `Cookie` header into many.
@@ -220,6 +230,8 @@ impl Dispatcher {
             let why = format!("a call may have {MAX_CALL_HEADERS} headers");
             return error_response(&Code::TooLarge.because(why)).map(whole);
         }
+        let sender = ClientAddress(client.sender(request.headers()));
+        request.extensions_mut().insert(sender);
         request.extensions_mut().insert(ArrivedAt(arrived));
         if let Some(ingress) = self.ingress.get() {
             request.extensions_mut().insert(ingress.clone());
@@ -288,6 +300,7 @@ mod tests {
             env: env.clone(),
             domain: String::new(),
             entrance: Entrance::default(),
+            tokens: Tokens::new("operator", "key", &[]).into(),
             poll_clock: PollClock::start(env).unwrap(),
             request_log: RequestLog::new(env.clone()),
             api: Router::new(),

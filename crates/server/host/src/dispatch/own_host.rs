@@ -17,10 +17,16 @@ use roost_listener::{ClientBody, Handler};
 use roost_mcp::Transport;
 
 use super::Dispatcher;
+use crate::api::ClientAddress;
 
 const PIPE_BYTES: usize = 64 << 10;
 
-/// Each request goes the whole way that a client's does, so it meets the same checks.
+/// Marks a request that only carries out a call of the API, which has an audit line of its own.
+#[derive(Clone)]
+pub struct IsAuditedAlready;
+
+/// Each request goes the whole way that a client's does, so it meets the same checks. One that has a
+/// [`ClientAddress`] counts as that client's own.
 pub struct OwnHost(pub Weak<Dispatcher>);
 
 #[async_trait]
@@ -28,9 +34,13 @@ impl Transport for OwnHost {
     async fn send(&self, request: Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
         let dispatcher = self.0.upgrade().context("this host is stopping")?;
         let (near, far) = tokio::io::duplex(PIPE_BYTES);
+        let client = request.extensions().get().map(|it: &ClientAddress| it.0);
         let service = service_fn(move |request| {
-            let (dispatcher, request) = (dispatcher.clone(), ClientBody::wrap(request, None));
-            let (from, now) = (Ipv4Addr::LOCALHOST.into(), dispatcher.env.now());
+            let (dispatcher, mut request) = (dispatcher.clone(), ClientBody::wrap(request, None));
+            if client.is_none() {
+                request.extensions_mut().insert(IsAuditedAlready);
+            }
+            let (from, now) = (client.unwrap_or(Ipv4Addr::LOCALHOST.into()), dispatcher.env.now());
             async move { Ok::<_, Infallible>(dispatcher.respond(request, from, now).await) }
         });
         // Both tasks end once the answer has been read or dropped.

@@ -92,6 +92,19 @@ pub fn runs_commands(port: Option<u16>, request: &Parts) -> bool {
     port == PORT || port == interpreter::PORT && request.uri.path() == "/execute"
 }
 
+/// Whether a request begins, joins or signals a command, or touches a file. Input and polls are too many.
+pub fn is_audited(port: Option<u16>, path: &str) -> bool {
+    let is_frequent = |call| {
+        let polls = ["health", "metrics", "List", "GetWatcherEvents"];
+        polls.contains(&call)
+            || ["SendInput", "StreamInput", "CloseStdin", "Update"].contains(&call)
+    };
+    match port {
+        PORT => !path.rsplit('/').next().is_some_and(is_frequent),
+        _ => port == interpreter::PORT && path == "/execute",
+    }
+}
+
 /// The client of a request, if that is such a call.
 pub fn take_client(request: &mut Parts, port: Option<u16>) -> Option<Arc<dyn Recipient>> {
     Some(request.extensions.remove::<Arc<WatchedClient>>().filter(|_| port == PORT)?)

@@ -52,7 +52,7 @@ use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, Tr
 use tokio_util::task::TaskTracker;
 
 use self::backlog::Backlog;
-pub use self::client::{Client, Entrance, claims_tls};
+pub use self::client::{Admission, Client, Entrance, claims_tls};
 use self::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use self::grant::{Basis, Grant};
 pub use self::headers::{TOKEN, drop_shared_cookies, machine_addressed};
@@ -139,6 +139,7 @@ impl Ingress {
             (deadline_of_request(&self.env, arrived), request.into_parts());
         let (project, credential, grant) =
             self.authorize(machine, port, &request, deadline).await?;
+        request.extensions.get::<Arc<Admission>>().inspect(|it| it.grant());
         let forbids_frames = credential != Credential::None
             && links::may_be_visit_or_frame(&request)
             && links::has_cookie(&request.headers);

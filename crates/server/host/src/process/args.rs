@@ -39,6 +39,12 @@ pub struct Args {
     /// Where to serve the API and every machine's address
     #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) listen: SocketAddr,
+    /// Where to serve /metrics and /healthz, in plain HTTP and with no token. --listen then has no /metrics
+    // Off by default. It keeps the metrics from whoever can reach --listen; there is no gain in speed to
+    // measure. It is off because only the operator knows a private address. Set it wherever --listen is
+    // public. See journal/decisions/audit-and-admin-port.md.
+    #[arg(long, env = "ROOST_ADMIN_LISTEN", value_name = "ADDR", value_parser = resolve)]
+    pub(crate) admin_listen: Option<SocketAddr>,
     /// Serve HTTPS, and only that, with this PEM chain for *.<domain>; it is read again every 2 s
     // Off by default. It keeps tokens and data from travelling in the clear; what it costs was not
     // measured. It is off because it needs a wildcard certificate, which only the operator can get.
@@ -62,6 +68,13 @@ pub struct Args {
     // client. Name the balancers' own addresses. See journal/decisions/reaching-a-machine.md.
     #[arg(long, env = "ROOST_TRUSTED_PROXIES", value_name = "CIDR", value_delimiter = ',')]
     pub(crate) trusted_proxies: Vec<ipnet::IpNet>,
+    /// The load balancers whose connections begin with a header of the PROXY protocol, version 1 or 2. The
+    /// audit log and guests are given the client's address from that
+    // Empty by default. It gives the true address behind a balancer that passes TCP on; there is no gain in
+    // speed to measure. It is off because whoever is in these ranges can pose as any client, and cannot connect
+    // without the header. Name the balancers' own addresses. See journal/decisions/audit-and-admin-port.md.
+    #[arg(long, env = "ROOST_PROXY_PROTOCOL_FROM", value_name = "CIDR", value_delimiter = ',')]
+    pub(crate) proxy_protocol_from: Vec<ipnet::IpNet>,
     /// Where to listen for other hosts, on TCP and UDP
     #[arg(long, env = "ROOST_PEER_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) peer_listen: SocketAddr,

@@ -47,7 +47,8 @@ use self::in_place::{Binary, Step, Upgrades};
 use self::join::join;
 use self::signals::Signals;
 use crate::api::{self, Api};
-use crate::dispatch::{Dispatcher, LateRequests, OwnHost, RequestLog};
+use crate::auth::Tokens;
+use crate::dispatch::{Dispatcher, LateRequests, OwnHost, RequestLog, admin};
 use crate::ingress::{Entrance, Ingress};
 use crate::tuning::{
     DEFAULT_THREADS, LINUX_STARTS_PER_CORE, MAINTENANCE_INTERVAL, MAX_STARTS_AT_ONCE,
@@ -139,12 +140,12 @@ async fn serve(
     tracing::info!(host = %args.name, listen = %clients.local_addr()?, peers = %sockets.address(), "starting");
 
     let tokens = Arc::new(secrets.tokens);
-    let api = Api::new(env.clone(), args.domain.clone(), tokens.clone(), metrics.clone());
-    let api = Arc::new(api.with_tls(tls.is_some()));
+    let api = api(&args, &env, tokens.clone(), metrics.clone())?;
     let dispatcher = dispatcher(&args, &env, poll_clock, &api);
     api.set_own_host(OwnHost(Arc::downgrade(&dispatcher)));
     let closing = Closing::default();
-    let serving = roost_listener::serve(clients, tls, dispatcher.clone(), limit, closing.clone());
+    let (balancers, handler) = (args.proxy_protocol_from.clone(), dispatcher.clone());
+    let serving = roost_listener::serve(clients, tls, balancers, handler, limit, closing.clone());
     let serving = tokio::spawn(serving).map(drop).boxed().shared();
 
     let unusable = || format!("cannot use {}", args.bucket);
@@ -207,6 +208,24 @@ fn listen(args: &Args) -> anyhow::Result<(tokio::net::TcpListener, PeerSockets)>
     Ok((clients, sockets))
 }
 
+/// Makes the API, and serves its admin port if it has one.
+fn api(
+    args: &Args,
+    env: &Env,
+    tokens: Arc<Tokens>,
+    metrics: PrometheusHandle,
+) -> anyhow::Result<Arc<Api>> {
+    let api = Api::new(env.clone(), args.domain.clone(), tokens, metrics);
+    let api = api.with_tls(args.tls_cert.is_some()).with_admin_port(args.admin_listen.is_some());
+    let api = Arc::new(api);
+    if let Some(address) = args.admin_listen {
+        let listener = roost_peer::socket::listen(address)
+            .with_context(|| format!("cannot listen on {address} (--admin-listen)"))?;
+        env.spawn(admin::serve(env.clone(), listener, api::admin_router(api.clone())));
+    }
+    Ok(api)
+}
+
 fn dispatcher(
     args: &Args,
     env: &Env,
@@ -220,6 +239,7 @@ fn dispatcher(
             has_tls: args.tls_cert.is_some(),
             trusted_proxies: args.trusted_proxies.clone(),
         },
+        tokens: api.tokens.clone(),
         poll_clock,
         request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),

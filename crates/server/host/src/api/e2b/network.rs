@@ -80,7 +80,11 @@ impl Network {
             Value::Object(fields) => fields.is_empty(),
             _ => value.is_null() || value == "",
         };
-        let other = self.others.iter().find(|(_, value)| !is_blank(value));
+        let rules = || self.rules.iter().flatten().flat_map(|(_, rules)| rules);
+        let in_transforms = rules().filter_map(|it| Some(&it.transform.as_ref()?.others));
+        let others =
+            [&self.others].into_iter().chain(rules().map(|it| &it.others)).chain(in_transforms);
+        let other = others.flatten().find(|(_, value)| !is_blank(value));
         let other = other.map(|(name, _)| format!("{name:.40} in a sandbox's network"));
         refuse_any([
             (other.is_some(), other.as_deref().unwrap_or_default()),
@@ -166,6 +170,19 @@ pub async fn update(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn whatever_a_later_sdk_adds_to_a_rule_is_refused_as_unsupported() {
+        for rule in
+            [json!({"transform": {"body": {"resolveSecrets": ["key"]}}}), json!({"match": "/"})]
+        {
+            let network = Network::deserialize(json!({"rules": {"api.test": [rule]}})).unwrap();
+            let refusal = network.access(None).err().unwrap();
+            assert!(
+                refusal.code == Code::Unprocessable && refusal.message.contains("does not support")
+            );
+        }
+    }
 
     #[test]
     fn rules_are_needed_unless_they_allow_everything_or_nothing() {

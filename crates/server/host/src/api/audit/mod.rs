@@ -1,23 +1,28 @@
-//! One line in the log for every call that may change something: who made it, what it was, and its outcome.
+//! One line in the log for every call that may change something, runs a command or touches a guest's files: who made
+//! it and from where, what it was, and its outcome.
 //!
 //! Of a call, only the method and the path are written, and of its answer only the names of what it made.
 //! Queries, headers and bodies may hold secrets.
 
+mod guest_calls;
+
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use http::StatusCode;
 use http::request::Parts;
+use http::{Method, StatusCode};
 use roost_node::REQUEST_DEADLINE;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Name, TraceId};
 use serde_json::value::RawValue;
 use tokio::sync::{Mutex, Semaphore};
 
+pub use self::guest_calls::GuestCall;
 use super::Api;
 use super::extract::bearer;
 use crate::auth::Caller;
@@ -34,6 +39,62 @@ const NAMES: [&str; 5] = ["sandboxID", "snapshotID", "templateID", "name", "id"]
 static WAITING: Semaphore = Semaphore::const_new(WAITING_AUDIT_BYTES);
 /// Anyone can cause such a check, so only one is made at a time.
 static CHECKING: Mutex<()> = Mutex::const_new(());
+
+/// Where a call has come from. It is in every call's extensions.
+#[derive(Clone, Copy)]
+pub struct ClientAddress(pub IpAddr);
+
+/// All that a line says, but for who made the call.
+struct Line {
+    request: Option<TraceId>,
+    client: Option<IpAddr>,
+    /// The machine, unless the path names it.
+    machine: Option<Name>,
+    method: Method,
+    path: String,
+    made: Vec<String>,
+    status: Option<StatusCode>,
+    outcome: String,
+}
+
+impl Line {
+    fn of<B>(call: &http::Request<B>, request: Option<TraceId>, client: Option<IpAddr>) -> Self {
+        let path = call.uri().path().chars().take(MAX_PATH_CHARS).collect();
+        let (machine, made, status, outcome) = Default::default();
+        Self {
+            request,
+            client,
+            machine,
+            method: call.method().clone(),
+            path,
+            made,
+            status,
+            outcome,
+        }
+    }
+
+    fn note_answer<B>(&mut self, answer: &http::Response<B>) {
+        let error = answer.headers().get("roost-error").and_then(|code| code.to_str().ok());
+        (self.status, self.outcome) = (Some(answer.status()), error.unwrap_or("ok").into());
+    }
+
+    fn write(&self, who: &str, project: Option<&Name>) {
+        tracing::info!(
+            target: TARGET,
+            request = self.request.map(tracing::field::display),
+            who,
+            project = project.map(Name::as_str),
+            client = self.client.map(tracing::field::display),
+            machine = self.machine.as_ref().map(Name::as_str),
+            method = self.method.as_str(),
+            path = self.path,
+            made = (!self.made.is_empty()).then(|| self.made.join(",")),
+            status = self.status.map(|it| it.as_u16()),
+            outcome = self.outcome,
+            "audit"
+        )
+    }
+}
 
 /// Who made a call.
 enum Author {
@@ -76,30 +137,22 @@ pub fn note_unchecked(call: &Parts, api: &Arc<Api>) {
 /// anyone could fill the log.
 pub async fn record(mut call: Request, next: Next) -> Response {
     // A tunnel is opened by a GET, and anything may be done through it.
-    if call.method().is_safe() && !call.headers().contains_key(http::header::UPGRADE) {
+    let is_tunnel = call.headers().contains_key(http::header::UPGRADE);
+    let reads_files = matches!(
+        Vec::from_iter(call.uri().path().splitn(6, '/'))[..],
+        ["", "v1", "machines", _, "files"]
+    );
+    if call.method().is_safe() && !is_tunnel && !reads_files {
         return next.run(call).await;
     }
-    let (method, author) = (call.method().clone(), AuthorSlot::default());
-    let path = String::from_iter(call.uri().path().chars().take(MAX_PATH_CHARS));
+    let client = call.extensions().get().map(|it: &ClientAddress| it.0);
+    let (mut line, author) = (Line::of(&call, TraceId::current(), client), AuthorSlot::default());
     call.extensions_mut().insert(author.clone());
-    let (answer, made) = read_names(next.run(call).await).await;
-    let (request, status) = (TraceId::current(), answer.status());
-    let is_signed = status.is_success() && !method.is_safe();
-    let error = answer.headers().get("roost-error").cloned();
-    let write = move |who: &str, project: Option<&Name>| {
-        tracing::info!(
-            target: TARGET,
-            request = request.map(tracing::field::display),
-            who,
-            project = project.map(Name::as_str),
-            method = method.as_str(),
-            path,
-            made = (!made.is_empty()).then(|| made.join(",")),
-            status = status.as_u16(),
-            outcome = error.as_ref().and_then(|code| code.to_str().ok()).unwrap_or("ok"),
-            "audit"
-        )
-    };
+    let answer;
+    (answer, line.made) = read_names(next.run(call).await).await;
+    line.note_answer(&answer);
+    let is_signed = answer.status().is_success() && !line.method.is_safe();
+    let write = move |who: &str, project: Option<&Name>| line.write(who, project);
     match author.get() {
         Some(Author::Known(who, project)) => write(who, project.as_ref()),
         Some(Author::Unchecked(api, token)) => {
