@@ -39,8 +39,13 @@ enum Command {
     Bucket(roost_bucket::Args),
     /// Run one host of a fleet
     Host(roost_host::Args),
-    /// Check that this computer can run a host, and say how to fix what is wrong
-    Doctor(roost_host::doctor::Args),
+    /// Check that this computer can run a host, and say how to fix what is wrong; or time a running fleet
+    Doctor {
+        #[command(flatten)]
+        host: roost_host::doctor::Args,
+        #[command(flatten)]
+        check: client::doctor::FleetCheck,
+    },
     /// Look at a fleet's record in its bucket, or replace a lost cluster key
     #[command(subcommand)]
     Fleet(roost_host::fleet::Command),
@@ -103,7 +108,8 @@ fn dispatch(command: Command, flush_log: &dyn Fn()) -> anyhow::Result<()> {
         Command::Dev(args) => dev::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
         Command::Host(args) => roost_host::run(args, flush_log),
-        Command::Doctor(args) => roost_host::doctor::run(args),
+        Command::Doctor { check, .. } if check.fleet => client::doctor::check_fleet(check),
+        Command::Doctor { host, .. } => roost_host::doctor::run(host),
         Command::Fleet(command) => roost_host::fleet::run(command),
         Command::Fsck(args) => roost_fsck::run(args),
         Command::Export(args) => roost_backup::export(args),

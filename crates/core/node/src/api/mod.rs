@@ -28,6 +28,7 @@ mod observe;
 mod placement;
 mod profiles;
 mod projects;
+mod relocation;
 mod restores;
 mod saves;
 mod search;

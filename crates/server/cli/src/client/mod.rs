@@ -1,6 +1,7 @@
 //! The commands that call a running fleet's API.
 
 mod api;
+pub mod doctor;
 mod egress;
 pub mod entrance;
 mod events;

@@ -30,6 +30,7 @@ mod doctor;
 mod egress;
 mod events;
 mod fleet;
+mod fleet_doctor;
 mod floods;
 mod forks;
 mod front_door;

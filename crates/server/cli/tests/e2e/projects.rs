@@ -113,6 +113,7 @@ async fn no_call_in_the_openapi_document_lets_a_project_reach_what_is_anothers()
                 _ if WITHIN_A_PROJECT.contains(&id) && method != "GET" => continue,
                 _ if WITHIN_A_PROJECT.contains(&id) => ("", 200),
                 "hosts" | "projects" => ("", 403),
+                _ if id == "move_machine" => ("", 403),
                 _ if !path.contains('{') => ("", 403),
                 "machines" | "webhooks" | "volumes" | "images" | "secrets" => {
                     (checkpoint.as_str(), 404)

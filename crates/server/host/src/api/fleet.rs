@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{Call, InPath, Reply, WithinDeadline};
+use super::extract::{Call, InPath, Named, Reply, WithinDeadline};
 use crate::error::{ErrorBody, starting};
 
 /// The hosts that this one knows of.
@@ -173,6 +173,18 @@ pub async fn drain(call: Call, InPath(host): InPath<NamedHost>) -> Reply<StatusC
 pub async fn undrain(call: Call, InPath(host): InPath<NamedHost>) -> Reply<StatusCode> {
     call.node.drain(&host.name, false).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Move one machine to another host, with its memory
+#[utoipa::path(post, path = "/v1/machines/{name}/move", tag = "fleet", params(Named),
+    responses((status = 200, description = "Another host has it", body = super::machines::Machine),
+        (status = 422, description = "No other host can take it", body = ErrorBody)))]
+pub async fn move_machine(
+    State(api): State<Arc<Api>>,
+    call: Call,
+    InPath(machine): InPath<Named>,
+) -> Reply<axum::response::Response> {
+    Ok(api.present(StatusCode::OK, call.node.move_machine(&machine.name).await?))
 }
 
 /// Sum up this host's replica

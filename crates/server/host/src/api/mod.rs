@@ -192,6 +192,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(builds::prune))
         .routes(routes!(fleet::hosts))
         .routes(routes!(fleet::drain, fleet::undrain))
+        .routes(routes!(fleet::move_machine))
         .routes(routes!(fleet::replica))
         .routes(routes!(fleet::health))
         .routes(routes!(fleet::metrics))
