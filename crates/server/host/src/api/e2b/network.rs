@@ -34,15 +34,17 @@ pub struct Network {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Rule {
     transform: Option<Transform>,
+    #[serde(flatten)]
+    others: BTreeMap<String, Value>,
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Transform {
     headers: Option<Pairs>,
+    #[serde(flatten)]
+    others: BTreeMap<String, Value>,
 }
 
 /// The headers of one domain's rules. Of two that set the same one, the later wins.
