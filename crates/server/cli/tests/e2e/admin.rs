@@ -19,7 +19,7 @@ pub fn audit_lines(fleet: &Fleet, host: usize, fields: &[&str]) -> Vec<Value> {
 }
 
 #[tokio::test]
-async fn with_an_admin_port_metrics_are_served_there_and_nothing_else_is_but_health() {
+async fn with_an_admin_port_metrics_are_served_there_and_no_call_of_the_api_is() {
     let lab = Fleet::start(FleetSpec::new(ROOST, 0)).await.unwrap();
     let (mut host, address) =
         (HostSpec::default(), SocketAddr::new(lab.client(Member::Bucket).addr().ip(), ADMIN_PORT));
@@ -36,6 +36,13 @@ async fn with_an_admin_port_metrics_are_served_there_and_nothing_else_is_but_hea
     }
     operator.call(&get("/dashboard/metrics")).await.unwrap();
     assert_eq!(refusal(operator.without_token().call(&get("/dashboard/metrics")).await), 401);
+
+    let is_settled = async || admin.send(&get("/settled")).await.unwrap().status == 200;
+    until("it has settled", is_settled).await;
+    // The only host has nobody to give its machine to.
+    operator.make("vole").await;
+    operator.drain(&lab.name(0)).await.unwrap();
+    until("it has not settled", async || !is_settled().await).await;
 }
 
 /// What the host answers to these bytes, if they come `from` that address.

@@ -241,6 +241,17 @@ pub async fn metrics(State(api): State<Arc<Api>>) -> Reply<impl IntoResponse> {
     Ok(render_metrics(&api))
 }
 
+/// On `--admin-listen`, says whether a rolling restart may go on to the next host.
+pub async fn settled(State(api): State<Arc<Api>>) -> Reply<&'static str> {
+    api.check_health()?;
+    match api.node.get().into_iter().flat_map(Node::hosts).find(|host| !host.is_settled) {
+        Some(host) => {
+            Err(Code::Unavailable.because(format!("host {} has not settled", host.name)).into())
+        }
+        None => Ok("ok\n"),
+    }
+}
+
 /// The operator's browser may not reach `--admin-listen`.
 pub async fn metrics_for_plots(State(api): State<Arc<Api>>, _: Call) -> impl IntoResponse {
     render_metrics(&api)

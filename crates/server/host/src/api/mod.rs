@@ -219,6 +219,7 @@ pub fn admin_router(api: Arc<Api>) -> Router {
     Router::new()
         .route("/healthz", get(fleet::health))
         .route("/metrics", get(metrics))
+        .route("/settled", get(fleet::settled))
         .with_state(api)
 }
 

@@ -39,7 +39,7 @@ pub struct Args {
     /// Where to serve the API and every machine's address
     #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) listen: SocketAddr,
-    /// Where to serve /metrics and /healthz, in plain HTTP and with no token. --listen then has no /metrics
+    /// Where to serve /metrics, /healthz and /settled, in plain HTTP and with no token. --listen then has no /metrics
     // Off by default. It keeps the metrics from whoever can reach --listen; there is no gain in speed to
     // measure. It is off because only the operator knows a private address. Set it wherever --listen is
     // public. See journal/decisions/audit-and-admin-port.md.
