@@ -12,7 +12,7 @@ use roost_sim::{Hardware, Setup};
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const HEADER: &str = "\
-| fault | leases taken: victims', others'; resigned | memories lost | never served | refusals (502s) | refusal p99, slowest \
+| fault | leases taken: victims', others'; resigned | memories lost | never served, wasted | refusals (502s) | refusal p99, slowest \
 | p99: calm wakes | victims | other wakes | wakes 15 s after \
 | p99 of all: usual, troubled | usual after | CPU %: calm, most \
 | bucket calls/s: calm, most | gossip kB/s: calm, most |";
@@ -136,7 +136,7 @@ fn cells(report: &Report) -> Vec<String> {
     vec![
         format!("{}, {}; {}", report.victims_robbed, report.others_robbed, report.resignations),
         report.memories_lost.to_string(),
-        report.unserved.to_string(),
+        format!("{}, {}", report.unserved, report.wasted),
         format!("{} ({})", report.refusals, report.in_doubt),
         format!("{}, {}", time(report.refusal_p99), time(report.slowest_refusal)),
         time(report.calm_p99),

@@ -768,6 +768,14 @@ impl Guest for SimGuest {
         self.io.world.setup.has_linux_guests.then(|| *self.io.processor.used.lock())
     }
 
+    fn cpus(&self) -> Option<u32> {
+        self.io.world.setup.has_linux_guests.then_some(1)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.io.processor.is_idle() && !self.is_halted()
+    }
+
     fn usage(&self) -> Option<roost_driver::ProcessUsage> {
         let resident_bytes = self.size.resident_bytes().filter(|bytes| *bytes > 0)?;
         Some(roost_driver::ProcessUsage { resident_bytes, ..Default::default() })

@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_node::{
-    Access, Credential, GuestConnections, GuestQueue, MAX_GUEST_CONCURRENCY, Node,
-    REQUEST_DEADLINE, Route, RouteError, RoutedCall,
+    Access, Credential, GuestConnections, GuestQueue, MAX_GUEST_CONCURRENCY, Node, Permit,
+    QueueTicket, REQUEST_DEADLINE, Route, RouteError, RoutedCall,
 };
 use roost_types::{CallError, Code, Env, Epoch, Instant, Name, Result};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::connections::Purpose;
 use crate::costs;
@@ -119,37 +118,31 @@ fn too_late() -> roost_types::Error {
 /// The way to a Linux guest's server. Other guests need no connections.
 struct GuestPool {
     queue: GuestQueue,
-    places: Semaphore,
     connections: GuestConnections<(), Connection>,
 }
 
 impl Default for GuestPool {
     fn default() -> Self {
-        let (queue, connections) = Default::default();
-        Self { queue, places: Semaphore::new(MAX_GUEST_CONCURRENCY), connections }
+        Self { queue: GuestQueue::new(MAX_GUEST_CONCURRENCY), connections: Default::default() }
     }
 }
 
 impl GuestPool {
     /// Waits for a place among the guest's requests, and for a connection.
-    async fn reach(
-        &self,
-        env: &Env,
+    async fn reach<'a>(
+        &'a self,
+        env: &'a Env,
+        pass: &'a Permit,
         guest: &SimGuest,
         deadline: Instant,
-    ) -> Result<(Option<SemaphorePermit<'_>>, Connection)> {
-        let mut ticket = self.queue.ticket(env, None, deadline);
-        let reaching = async {
-            let place = self.places.acquire().await.ok();
-            let connect = async { Ok::<_, Infallible>(guest.open_connection().await) };
-            let Ok((connection, _)) = self.connections.take_or((), connect).await;
-            (place, connection)
-        };
-        let reached =
-            ticket.wait_for(env.timeout_at(deadline, reaching)).await?.map_err(|_| too_late())?;
-        ticket.take_turn();
+    ) -> Result<(Option<QueueTicket<'a>>, Connection)> {
+        let mut ticket = self.queue.admit(env, pass, None, deadline).await?;
+        let connect = async { Ok::<_, Infallible>(guest.open_connection().await) };
+        let taken = env.timeout_at(deadline, self.connections.take_or((), connect)).await;
+        let Ok((connection, _)) = taken.map_err(|_| too_late())?;
+        ticket.mark_delivered();
         charge(costs::linux::DELIVERY);
-        Ok(reached)
+        Ok((Some(ticket), connection))
     }
 }
 
@@ -167,11 +160,11 @@ async fn visit(
         return Err(RouteError::Later(Code::Unavailable.because("the guest takes no connection")));
     }
     let pool = host.port.world.setup.has_linux_guests.then(|| pass.attachment::<GuestPool>());
-    let (_place, mut connection) = match &pool {
+    let (mut ticket, mut connection) = match &pool {
         Some(pool) => tokio::select! {
             biased;
             () = pass.closed() => return Err(RouteError::Later(too_late())),
-            reached = pool.reach(&host.env, &guest, deadline) => reached.map_err(RouteError::Failed)?,
+            reached = pool.reach(&host.env, &pass, &guest, deadline) => reached.map_err(RouteError::Failed)?,
         },
         None => Default::default(),
     };
@@ -189,6 +182,7 @@ async fn visit(
         () = pass.expired(|| false) => None,
     };
     let done = done.ok_or_else(|| pass.unanswered())?;
+    ticket.iter_mut().for_each(QueueTicket::mark_answered);
     if let Some(pool) = &pool {
         pool.connections.put(&host.env, (), connection, pass.guest().idle_connection_limit());
     }

@@ -85,7 +85,9 @@ mod tuning;
 mod uploads;
 mod zones;
 
-pub use admission::{Access, Credential, GuestConnections, GuestQueue, QueueTicket};
+pub use admission::{
+    Access, Credential, GuestActivity, GuestConnections, GuestGauge, GuestQueue, QueueTicket,
+};
 pub use api::events::{EventList, News};
 pub use api::{
     Extras, Filter, Found, HostInfo, HostStatus, ImageInfo, MachineInfo, MachineState, Naming,

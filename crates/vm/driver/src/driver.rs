@@ -241,6 +241,16 @@ pub trait Guest: Any + Send + Sync {
         None
     }
 
+    /// How many processors it has, if it can tell when it [is idle](Guest::is_idle).
+    fn cpus(&self) -> Option<u32> {
+        None
+    }
+
+    /// Whether it is free to run at this instant, and has nothing to do. This takes some tens of microseconds.
+    fn is_idle(&self) -> bool {
+        false
+    }
+
     /// What its process uses, unless that is gone.
     fn usage(&self) -> Option<crate::ProcessUsage> {
         None

@@ -22,4 +22,4 @@ pub use driver::{
 };
 pub use priority::{Priority, threads_of};
 pub use probe::ProbeDriver;
-pub use usage::ProcessUsage;
+pub use usage::{ProcessUsage, is_asleep};

@@ -27,6 +27,16 @@ impl ProcessUsage {
     }
 }
 
+/// Whether every thread of a process sleeps at this instant: none runs, or waits for a core or a page.
+pub fn is_asleep(pid: u32) -> bool {
+    crate::threads_of(pid).all(|thread| {
+        let stat =
+            std::fs::read_to_string(format!("/proc/{pid}/task/{}/stat", thread.as_raw_pid()));
+        // A thread that has just ended has no file.
+        stat.ok().is_none_or(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with('S')))
+    })
+}
+
 /// Whether a process has gone, or has begun to exit. It begins before any of its files is closed.
 pub(crate) fn is_ending(pid: u32) -> bool {
     stat_of(pid).and_then(|field| field(6)).is_none_or(|flags| flags & libc::PF_EXITING as u32 != 0)

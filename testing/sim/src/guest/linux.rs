@@ -28,6 +28,12 @@ pub(super) struct Processor {
     requests: Mutex<u32>,
 }
 
+impl Processor {
+    pub fn is_idle(&self) -> bool {
+        self.turn.try_lock().is_ok()
+    }
+}
+
 /// The socket on which a guest's server listens.
 pub(super) struct Listener {
     queue: Arc<Semaphore>,
@@ -60,6 +66,9 @@ impl GuestIo {
 
     /// Has a Linux guest work on a request, which ends only with the guest.
     pub(super) async fn run_request(&self) {
+        if self.world.setup.has_linux_guests {
+            self.world.oracle().count("requests run");
+        }
         let others = *self.processor.requests.lock();
         *self.processor.requests.lock() += 1;
         let others = if self.world.setup.guests_slow_in_crowds { others } else { 0 };

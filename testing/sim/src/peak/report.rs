@@ -29,6 +29,8 @@ pub struct Report {
     pub memories_lost: u64,
     /// Requests that were not served within their retries.
     pub unserved: usize,
+    /// Requests that Linux guests worked on, and whose answers no client got.
+    pub wasted: u64,
     /// Attempts that got an error.
     pub refusals: usize,
     /// Those among them that got a 502.
@@ -138,6 +140,9 @@ impl Report {
             resignations: oracle.leases_lost().filter(|(_, was_taken)| !was_taken).count(),
             memories_lost: oracle.counted("memories lost on living hosts"),
             unserved: unserved.count(),
+            wasted: oracle
+                .counted("requests run")
+                .saturating_sub(oracle.counted("requests answered")),
             refusals: refusals.len(),
             in_doubt: refusals.iter().filter(|it| it.is_in_doubt).count(),
             refusal_p99: p99(refusals.iter().filter(is_noticed).map(|it| it.took)),

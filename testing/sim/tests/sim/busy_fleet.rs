@@ -46,6 +46,12 @@ fn known_bug_a_silent_zones_emulated_machines_answer_within_ten_seconds_in_a_bus
     assert!(report.victims_p99 < seconds(10), "the lost machines answered late");
 }
 
+#[test]
+fn a_surge_waits_in_the_hosts_so_that_guests_seldom_work_for_clients_that_have_gone() {
+    let wasted = run(Fault::Surge, 15).wasted;
+    assert!(wasted < 200, "guests worked on {wasted} requests for nobody");
+}
+
 /// P1860.
 #[test]
 #[should_panic(expected = "the fleet stayed swamped")]

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use roost_types::{Env, Instant, Task};
 use tokio::sync::oneshot;
 
-use crate::tuning::admission::MAX_IDLE_CONNECTIONS;
+use crate::tuning::admission::MAX_GUEST_CONCURRENCY;
 
 /// A guest's free connections, and the requests that wait for one. `K` is a connection's kind, such
 /// as its port and protocol.
@@ -61,7 +61,7 @@ impl<K: Copy + Eq + Send + 'static, C: Send + 'static> GuestConnections<K, C> {
     pub fn put(&self, env: &Env, kind: K, connection: C, limit: Option<Duration>) {
         let mut state = self.0.lock();
         let Some(connection) = state.pass_on(kind, connection) else { return };
-        if state.idle.len() == MAX_IDLE_CONNECTIONS {
+        if state.idle.len() == MAX_GUEST_CONCURRENCY / 2 {
             state.idle.remove(0);
         }
         let expiry = limit.map(|limit| self.expiry_at(env, env.now() + limit));

@@ -3,7 +3,8 @@
 //! | module | decides | scarce thing |
 //! | --- | --- | --- |
 //! | `request` | whether a request's token lets it reach a machine | |
-//! | `guest_queue` | which of the requests that wait for a busy guest are refused early | the guest's time |
+//! | `guest_limit` | how many requests a guest is given at once | the guest's time |
+//! | `guest_queue` | which of the requests that wait for that goes next, and which are refused early | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
 //! | `growth` | which running guests are halted while memory is short | memory |
@@ -17,6 +18,7 @@
 mod commit_queue;
 mod growth;
 mod guest_connections;
+mod guest_limit;
 mod guest_memory;
 mod guest_queue;
 mod request;
@@ -26,8 +28,9 @@ mod wake_history;
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
 pub(crate) use growth::Growth;
 pub use guest_connections::GuestConnections;
+pub use guest_limit::GuestActivity;
 pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections, refuse_start};
-pub use guest_queue::{GuestQueue, QueueTicket};
+pub use guest_queue::{GuestGauge, GuestQueue, QueueTicket};
 pub use request::{Access, Credential};
 pub(crate) use spare_slots::{FleetSlots, OrphanCount};
 pub(crate) use wake_history::WakeHistory;

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::disks::Spaces;
 use super::ownership::{Claim, ClaimWatch, Ownership};
 use super::suspension::Suspension;
-use crate::admission::Access;
+use crate::admission::{Access, GuestActivity, GuestGauge};
 use crate::calls::RouteError;
 use crate::cpu::CpuPermit;
 use crate::tuning::admission::QUIET_AFTER;
@@ -629,6 +629,25 @@ impl Permit {
             biased;
             () = self.gate.closed.cancelled() => {}
             () = self.claim.lease.over() => {}
+        }
+    }
+}
+
+impl GuestGauge for Permit {
+    fn cpus(&self) -> Option<u32> {
+        self.gate.guest.cpus()
+    }
+
+    fn cpu_time(&self) -> Duration {
+        self.gate.guest.cpu_time().unwrap_or_default()
+    }
+
+    fn activity(&self) -> GuestActivity {
+        // A guest whose answers are being held is idle, but has no use for more requests.
+        match self.is_clear() && self.gate.guest.is_idle() {
+            true if self.gate.spaces.is_being_read() => GuestActivity::Reading,
+            true => GuestActivity::Idle,
+            false => GuestActivity::Busy,
         }
     }
 }

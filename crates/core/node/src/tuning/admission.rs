@@ -1,5 +1,6 @@
 //! Tunables of admission control.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use roost_types::PAGE_BYTES;
@@ -81,19 +82,21 @@ const _: () = assert!(is_shorter(
 
 // The requests for one guest.
 
-/// How many requests a guest may have without having begun their responses. Others wait in the
-/// host, where their deadlines still count. Uploads to its agent, other calls on that, its other
-/// ports and clients with no token each have this many.
+/// The bound on the requests that a guest has without having begun their responses, long polls
+/// included. Uploads to its agent, other calls on that, its other ports and clients with no token each have this many.
 pub const MAX_GUEST_CONCURRENCY: usize = 128;
-pub const MAX_IDLE_CONNECTIONS: usize = MAX_GUEST_CONCURRENCY / 2;
-/// The pace of a guest's queue is judged by at least so many of its latest turns, and at most so many.
-pub const MIN_PACE_TURNS: usize = 24;
-pub const MAX_PACE_TURNS: usize = 64;
-/// How often a waiting request checks that its turn will come in time.
-pub const TURN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A turn must come this long before the deadline, so that the guest can take the request and the
-/// host that forwarded it can be told so.
-pub const DELIVERY_TIME: Duration = Duration::from_millis(250);
+/// A guest's limit is at least this for each of its processors, and this again for requests on their way.
+pub const REQUESTS_PER_GUEST_CPU: usize = 2;
+/// How much work a guest is given ahead. So a turn must come this long before the deadline, and a guest
+/// that uses more CPU than this for each answer is taken to be busy with something else.
+pub const WORK_AHEAD: Duration = Duration::from_millis(250);
+/// A guest that answers nothing holds requests up while it computes for this long, or waits for this long.
+pub const MAX_GUEST_SILENCE: Duration = Duration::from_secs(1);
+/// How often a host looks at a guest that requests wait for: when it was last idle, and when it stays busy.
+pub const GUEST_LOOK_INTERVALS: Range<Duration> =
+    Duration::from_millis(2)..Duration::from_millis(32);
+/// The pace of a guest's queue is judged by so many of its latest turns.
+pub const PACE_TURNS: Range<usize> = 24..64;
 
 // Guests' memory.
 

@@ -186,11 +186,8 @@ async fn send_request(
     let head = head_for_guest(ingress, request, permit, deadline).await?;
     let (env, pool) = (&ingress.env, permit.attachment::<GuestPool>());
     let lane = pool.lane(request);
-    let mut ticket = lane.queue.ticket(env, request.port, deadline);
-    let admitted = ticket.wait_for(env.timeout_at(deadline, lane.admit(env, permit))).await;
-    let _concurrency = admitted.map_err(RouteError::Failed)?.map_err(|_| {
-        RouteError::Failed(Code::Overloaded.because("the guest is busy with other requests"))
-    })?;
+    let admitted = lane.admit(env, permit, request.port, deadline).await;
+    let mut ticket = admitted.map_err(RouteError::Failed)?;
     let kind = Kind::of(request, permit);
     loop {
         if request.credential == Credential::None && permit.guest().is_crowded() {
@@ -200,8 +197,7 @@ async fn send_request(
             )));
         }
         let taking = env.timeout_at(deadline, pool.connections.take(env, permit, kind, needs_new));
-        let taken = ticket.wait_for(taking).await.map_err(RouteError::Failed)?;
-        let (mut connection, is_new) = match taken.map_err(|_| too_late())? {
+        let (mut connection, is_new) = match taking.await.map_err(|_| too_late())? {
             Ok(taken) => taken,
             Err(error @ GuestError::NoSuchPort(_)) if request.framing == Framing::Tunnel => {
                 return Ok(Err(Setback::NotListening(Code::PortClosed, error.to_string())));
@@ -210,7 +206,7 @@ async fn send_request(
                 return Ok(Err(Setback::NotListening(Code::Unavailable, error.to_string())));
             }
         };
-        ticket.take_turn();
+        ticket.mark_delivered();
         let mut head = head.clone();
         if recipient.is_some() {
             head = agent::offering_confirmations(&head);
@@ -236,6 +232,9 @@ async fn send_request(
             never = send_receipt(env, receipt, deadline, &is_unread) => match never {},
             never = pool.connections.make_way(env, opened), if is_new && kind.is_private() => match never {},
         };
+        if !matches!(outcome, Err(Failure::NotDelivered | Failure::Unanswered)) {
+            ticket.mark_answered();
+        }
         match outcome {
             Ok(head) => return Ok(Ok((connection, head))),
             Err(Failure::NotDelivered) if !is_new => {}

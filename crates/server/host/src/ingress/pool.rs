@@ -1,8 +1,8 @@
 //! The pool of idle connections to one guest, and the limit on its concurrent requests.
 
-use roost_node::{Credential, GuestQueue, MAX_GUEST_CONCURRENCY, Permit};
-use roost_types::Env;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use roost_node::{Credential, GuestQueue, MAX_GUEST_CONCURRENCY, Permit, QueueTicket};
+use roost_types::{Env, Instant, Result};
+use tokio::sync::Notify;
 
 use super::agent;
 use super::forward::RequestHead;
@@ -21,13 +21,10 @@ pub struct GuestPool {
     without_token: Lane,
 }
 
-/// The limit on one kind of a guest's requests. A long poll keeps its place for as long as it
-/// likes, so strangers must not share a limit with the machine's owner, nor a server with the agent.
+/// The way in for one kind of a guest's requests. A long poll counts against the bound for as long as it
+/// likes, so strangers must not share a lane with the machine's owner, nor a server with the agent.
 pub struct Lane {
-    /// The requests that wait for a place or for a connection.
-    pub queue: GuestQueue,
-    /// A request holds one of these until its response begins.
-    concurrency: Semaphore,
+    queue: GuestQueue,
     /// The requests that the guest has wait on this, oldest first.
     eviction: Notify,
 }
@@ -35,12 +32,18 @@ pub struct Lane {
 impl Lane {
     /// Waits until the guest may be given another request.
     ///
-    /// Writes to a stalled volume would fill the limit, and shut out the requests that need no
+    /// Writes to a stalled volume would fill the lane, and shut out the requests that need no
     /// bucket. The host cannot tell the two apart, so each newcomer then evicts the oldest.
-    pub async fn admit(&self, env: &Env, permit: &Permit) -> SemaphorePermit<'_> {
+    pub async fn admit<'a>(
+        &'a self,
+        env: &'a Env,
+        permit: &'a Permit,
+        port: Option<u16>,
+        deadline: Instant,
+    ) -> Result<QueueTicket<'a>> {
         let evict = async {
             loop {
-                if permit.is_volume_stalled() {
+                if permit.is_volume_stalled() && self.queue.is_full() {
                     self.eviction.notify_one();
                 }
                 env.sleep(EVICTION_INTERVAL).await;
@@ -48,7 +51,7 @@ impl Lane {
         };
         tokio::select! {
             biased;
-            admitted = self.concurrency.acquire() => admitted.expect("it is never closed"),
+            admitted = self.queue.admit(env, permit, port, deadline) => admitted,
             never = evict => never,
         }
     }
@@ -78,11 +81,7 @@ impl GuestPool {
 
 impl Default for GuestPool {
     fn default() -> Self {
-        let lane = |places| Lane {
-            queue: GuestQueue::default(),
-            concurrency: Semaphore::new(places),
-            eviction: Notify::new(),
-        };
+        let lane = |bound| Lane { queue: GuestQueue::new(bound), eviction: Notify::new() };
         Self {
             connections: KeptConnections::default(),
             agent: lane(MAX_GUEST_CONCURRENCY),
@@ -96,12 +95,35 @@ impl Default for GuestPool {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use roost_node::{GuestActivity, GuestGauge, REQUEST_DEADLINE};
+    use roost_types::TokioTimeRuntime;
+
     use super::super::forward::Framing;
     use super::*;
 
-    #[test]
-    fn calls_that_wait_for_commands_or_for_bodies_leave_room_for_those_that_end_them() {
-        let pool = GuestPool::default();
+    /// A guest that has no limit but the bounds.
+    struct Opaque;
+
+    impl GuestGauge for Opaque {
+        fn cpus(&self) -> Option<u32> {
+            None
+        }
+
+        fn cpu_time(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn activity(&self) -> GuestActivity {
+            GuestActivity::Busy
+        }
+    }
+
+    #[tokio::test]
+    async fn calls_that_wait_for_commands_or_for_bodies_leave_room_for_those_that_end_them() {
+        let (env, pool) = (Env::new(TokioTimeRuntime::seeded(0)), GuestPool::default());
         let enter = |line: &str| {
             let request = RequestHead {
                 id: roost_types::TraceId(0),
@@ -111,7 +133,9 @@ mod tests {
                 bytes: format!("{line} HTTP/1.1\r\n\r\n").into(),
                 framing: Framing::Chunked,
             };
-            pool.lane(&request).concurrency.try_acquire().map(SemaphorePermit::forget).is_ok()
+            let (queue, deadline) = (&pool.lane(&request).queue, env.now() + REQUEST_DEADLINE);
+            let ticket = queue.admit(&env, &Opaque, request.port, deadline).now_or_never();
+            ticket.map(std::mem::forget).is_some()
         };
         assert!((0..roost_agent::MAX_RUNNING).all(|_| enter("POST /process.Process/SendInput")));
         for call in ["SendInput", "StreamInput", "CloseStdin"] {

@@ -107,6 +107,12 @@ impl Qemu {
         Some(self.usage()?.cpu_time)
     }
 
+    /// See [`Guest::is_idle`](roost_driver::Guest::is_idle).
+    pub fn is_idle(&self) -> bool {
+        self.qmp.try_lock().is_ok_and(|qmp| qmp.lets_guest_run())
+            && roost_driver::is_asleep(self.pid)
+    }
+
     /// What its process uses, unless that is gone.
     pub fn usage(&self) -> Option<roost_driver::ProcessUsage> {
         roost_driver::ProcessUsage::of(self.pid).filter(|_| !self.lifecycle.gone.is_cancelled())

@@ -97,6 +97,11 @@ impl Qmp {
         Ok(())
     }
 
+    /// Whether the guest is neither stopped nor halted.
+    pub fn lets_guest_run(&self) -> bool {
+        self.is_meant_to_run && !self.is_halted
+    }
+
     /// Stops the guest. This fails if KVM had given up on it, so that no such guest is saved.
     pub async fn stop(&mut self) -> io::Result<()> {
         self.is_meant_to_run = false;

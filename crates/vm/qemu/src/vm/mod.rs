@@ -357,6 +357,14 @@ impl Guest for Vm {
         self.qemu.cpu_time()
     }
 
+    fn cpus(&self) -> Option<u32> {
+        Some(self.qemu.config.cpus)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.qemu.is_idle()
+    }
+
     fn usage(&self) -> Option<roost_driver::ProcessUsage> {
         self.qemu.usage()
     }

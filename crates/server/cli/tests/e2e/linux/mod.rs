@@ -24,6 +24,7 @@ mod interruptions;
 mod isolation;
 mod kvm;
 mod limits;
+mod long_polls;
 mod operating;
 mod projects;
 mod reboot;

@@ -1,0 +1,57 @@
+# A guest's limit on requests
+
+## The problem
+
+A guest was handed 128 requests at once. With a tenth of a core, those took it 20 s or more, and no deadline covered them. So after an outage or a
+surge it worked for clients that had gone ([P1860](../bugs/P1860-busy-fleet-stays-swamped.md)). [We had decided](backlogs.md) that a host cannot tell a long poll
+from work. It cannot from the request, but it can from the guest.
+
+## The design
+
+`crates/core/node/src/admission/guest_limit.rs` has the rule. A server may have four requests, and as many more as it got through in the last 250 ms.
+Requests stop counting when all of QEMU's threads sleep at two looks in a row, or when the guest uses over 250 ms of CPU for each answer.
+The bound of 128 stays, for what long polls take in memory and connections. Probes have only the bound.
+
+| Tried | What happened |
+| --- | --- |
+| Exempt requests after 250 ms of CPU with no answer | Threads that take turns all answer at the end, so the limit ran away to 128. Answers now save up credit. |
+| Count the answers of the last 250 ms | The same threads answer in batches, and each batch raised the limit by four. The span is now two latencies at least. |
+| Twice the best latency, by the clock | After a real outage the first requests took 4 to 14 s, so guests were still flooded. This is the first version below. |
+| The same in the guest's CPU time | Better, but the first requests after a thaw cost up to four times the usual. So a guest that is short of a core is also held to 1 s of waiting. |
+| A limit from each round's CPU for an answer | A round of batched answers may take no CPU, and the limit ran away. |
+| Always in order | In the simulator, with seeds 0 and 1, the fleet was usual again 32 s after an outage, and never. With the newest first under overload it was 29 and 30 s. |
+
+## One server, at three times its capacity
+
+Emulated guests, development builds and a very busy computer, one run each. Clients give up after 2 s, and enter by either of two hosts. This is the first version.
+
+| | Capacity a second | Goodput | Requests run, and served | The next answer after the load |
+| --- | --- | --- | --- | --- |
+| Python with threads, before | 27 | 0 | 685, 64 | 15.6 s |
+| now | 17 | 16 | 276, 220 | 0.35 s |
+| Python with one thread, before | 37 | 0 | 925, 107 | 26.2 s |
+| now | 33 | 30 | 413, 370 | 0.35 s |
+| Node.js, before | | | | not in 30 s |
+| now | 6 | 5 | 94, 73 | 0.76 s |
+
+A hundred long polls and the request that releases them took 2.8 s before and 3.7 s now, on an idle Python server whose capacity was a third lower in the second run.
+Beside an endless loop they took 5.2 and 4.6 s.
+
+## The peak load
+
+72 emulated guests on six hosts, at 40 requests a second, which took 54 to 57% of the hosts' cores. Compilers ran beside them at idle priority. One run each, and no answer was wrong.
+
+| | Outage of 30 s: unserved of those due after it | Goodput 5 to 20 s after it | Surge: unserved | Its goodput | Usual again |
+| --- | --- | --- | --- | --- | --- |
+| Before | 415 of 2,840 | 40 to 50 | 949, with the outage's backlog | 51 to 68 | not in 45 s |
+| The first version | 182 of 2,226 | 41 to 55 | 18 | 98 to 108 | 19 s |
+| That, with clients that send four at a time | 2 of 1,420 | 67 to 72 | | | |
+FINAL
+
+We had guessed that a request costs no more in a crowd. Goodput doubled in the surge, which is more than the waste explains.
+
+## What a limit cannot do
+
+Clients retry for 30 s, and a host cannot tell a retry from a new request. With a load of L, a capacity of C and no work wasted, the backlog of an outage of 30 s lasts
+30 (1 - exp(-L / (C - L))) s. That is 18 s in the simulator, where C is 2.1 L, so 15 s needs more capacity, as from putting idle sleeps off. The most popular guests finish last, since
+they get no larger share of a core than the others. Giving a guest CPU by its backlog is untried.
