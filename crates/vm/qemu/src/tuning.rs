@@ -42,9 +42,9 @@ const _: () = assert!(is_shorter(RESUME_TIMEOUT, BOOT_TIMEOUT));
 pub const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often it looks whether KVM has given up on a guest.
 pub const KVM_HEALTH_INTERVAL: Duration = Duration::from_secs(1);
-/// Room for translated code. When it is full, all is translated again. A boot needs some 90 MiB,
-/// and gets twice this.
-pub const TRANSLATION_MIB: u32 = 64;
+/// Room for translated code. When it is full, all is translated again. A boot needs some 90 MiB, and a
+/// server with an agent's commands over 64. Only what has been used takes memory.
+pub const TRANSLATION_MIB: u32 = 256;
 /// About how much code one wake of an emulated guest translates.
 pub const WAKE_TRANSLATION_BYTES: u64 = 14 << 20;
 /// How much of the console is read at a time.
@@ -68,8 +68,8 @@ pub const SHARE_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 pub const GUEST_CPU_WEIGHT: f64 = 100.0;
 /// That of the host's, beside the same default for all its guests together.
 pub const HOST_CPU_WEIGHT: u32 = 1000;
-/// What QEMU may have beside its guest's memory: four times its room for translated code.
-pub const QEMU_OWN_BYTES: u64 = 8 * ((TRANSLATION_MIB as u64) << 20);
+/// What QEMU may have beside its guest's memory: its room for translated code, and as much again.
+pub const QEMU_OWN_BYTES: u64 = 2 * ((TRANSLATION_MIB as u64) << 20);
 /// QEMU has a thread for each processor, a pool of up to 64, and a few more.
 pub const MAX_QEMU_THREADS: u64 = 256;
 /// It has a few descriptors for each processor.

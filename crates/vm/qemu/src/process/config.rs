@@ -49,7 +49,6 @@ impl VmConfig {
     pub fn arguments(&self, boot_at_khz: Option<u32>) -> Vec<String> {
         let (mib, cpus) = (self.memory_pages / PAGES_PER_MIB, self.cpus);
         let mac = GUEST_MAC.map(|byte| format!("{byte:02x}")).join(":");
-        let room_mib = if boot_at_khz.is_some() { 2 * TRANSLATION_MIB } else { TRANSLATION_MIB };
         let model = match self.cpu_model {
             Some(model) => model.argument(cpus),
             None if self.is_confined => format!("host,{CONFINED}"),
@@ -60,7 +59,7 @@ impl VmConfig {
             true => {
                 format!("-add-fd fd={KVM_FD},set=1 -accel kvm,device=/dev/fdset/1 -cpu {model}")
             }
-            false => format!("-accel tcg,tb-size={room_mib} -cpu {EMULATED_CPU}{more}"),
+            false => format!("-accel tcg,tb-size={TRANSLATION_MIB} -cpu {EMULATED_CPU}{more}"),
         };
         let mut line = format!(
             "-S -nodefaults -no-user-config -no-reboot -display none {processor} -smp {cpus}
