@@ -35,3 +35,13 @@ one client's GETs. The simulator's Linux guests still share all their connection
 
 [Timed beside `4f9b157d`](../runs/cost-of-private-connections.md), a request to an awake emulated guest took about a quarter longer, and its server
 answered about half as many a second. Wakes did not change in those runs. [A later build with more machines](../runs/cost-of-reasons-to-run.md) was slower.
+
+## A connection that is opened ahead
+
+A busy port now has a spare connection that nobody has used (`crates/vm/qemu/src/net/spare.rs`). POSTs to an emulated Python server, 100 ms apart, took 33.3 and 26.9 ms at p50 without it,
+and 21.9 and 24.3 ms with it. Those were 200 requests each, in turn, on a very busy computer, and the build with the spare had an unoptimised host.
+
+To trust every server with a spare was simpler. But a POST that crosses a server's close of an idle connection can only get 502, and a server with one thread would keep clients inside the guest
+waiting. So a port first passes a trial that risks no request.
+
+A spare is not kept through a pause, and the agent has none. It would have to be opened just before the capture, since servers drop idle connections. A prototype saved a hot wake 2.5 ms that way.

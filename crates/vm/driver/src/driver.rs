@@ -226,6 +226,10 @@ pub trait Guest: Any + Send + Sync {
     /// Connects to a port, or to the image's default one. Many connections may be kept open.
     async fn connect(&self, port: Option<u16>) -> Result<Stream, GuestError>;
 
+    /// Says that an HTTP server on this port has answered, and that its next request may need a new
+    /// connection. The guest may have one ready by then, which nobody has used.
+    fn open_ahead(&self, _port: Option<u16>) {}
+
     /// What it booted on, unless its memory can be resumed anywhere.
     fn platform(&self) -> Option<Platform> {
         None

@@ -175,6 +175,8 @@ pub const BACKLOG_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// How long a connection to a guest is kept idle. Servers close idle ones after a few seconds, which
 /// could cross with a request.
 pub const IDLE_CONNECTION_LIMIT: Duration = Duration::from_millis(500);
+/// How long a port's trial for spare connections may hold up a server that takes one at a time.
+pub const TRIAL_ANSWER_TIME: Duration = Duration::from_millis(50);
 /// How often a guest is pinged while a request waits for it to show that it runs.
 pub const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a SYN that the guest has not answered is sent again. The link loses nothing, so either

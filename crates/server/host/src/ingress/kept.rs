@@ -82,6 +82,9 @@ impl KeptConnections {
 
     /// Takes back a connection whose response has ended, unless it is unfit for another request.
     pub fn put(&self, env: &Env, permit: &Permit, kind: Kind, connection: GuestConnection) {
+        if kind.is_private() && kind.protocol == Protocol::Http1 {
+            permit.guest().open_ahead(kind.port);
+        }
         // A balancer that hosts have not been told of may bring many clients on one connection.
         let is_unfit = kind.is_private()
             && (connection.may_be_spoilt() || connection.opened < *self.retired_before.lock());

@@ -10,14 +10,18 @@ use roost_driver::{GuestError, Io};
 use smoltcp::iface::SocketHandle;
 use smoltcp::socket::tcp::{Socket, State};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::oneshot;
 
 use super::shared_stack::SharedStack;
+use super::spare::Unused;
 use crate::tuning::{HALF_CLOSED_PROBE_INTERVAL, SYN_RESEND_INTERVAL};
 
 pub struct Connection {
     shared: Arc<SharedStack>,
     handle: SocketHandle,
-    has_carried_a_request: bool,
+    /// Whether it has carried a request, or has waited for one.
+    is_kept: bool,
+    answer_listener: Option<oneshot::Sender<()>>,
 }
 
 impl Connection {
@@ -35,7 +39,8 @@ impl Connection {
                 stack.connect(port).ok_or_else(|| GuestError::unavailable("too many connections"))
             }
         })?;
-        let connection = Self { shared: shared.clone(), handle, has_carried_a_request: false };
+        let connection =
+            Self { shared: shared.clone(), handle, is_kept: false, answer_listener: None };
         let is_established = loop {
             match tokio::time::timeout(SYN_RESEND_INTERVAL, connection.established()).await {
                 Ok(is_established) => break is_established,
@@ -52,7 +57,7 @@ impl Connection {
     /// Takes a connection that the guest is opening. It hears nothing until [`Connection::answer`].
     pub(super) fn accepted(shared: Arc<SharedStack>, handle: SocketHandle) -> Self {
         shared.stack.lock().mark_lasting(handle);
-        Self { shared, handle, has_carried_a_request: false }
+        Self { shared, handle, is_kept: false, answer_listener: None }
     }
 
     /// Completes the guest's handshake, unless the guest has given up.
@@ -140,13 +145,29 @@ fn queued_bytes(socket: &Socket) -> usize {
     if socket.is_active() { socket.send_queue() } else { 0 }
 }
 
+impl Unused for Connection {
+    fn is_untouched(&self) -> bool {
+        let mut stack = self.shared.stack.lock();
+        let socket = stack.socket(self.handle);
+        socket.state() == State::Established && !socket.can_recv()
+    }
+
+    fn mark_kept(&mut self) {
+        self.is_kept = true;
+    }
+
+    fn report_answer(&mut self, listener: oneshot::Sender<()>) {
+        self.answer_listener = Some(listener);
+    }
+}
+
 impl Io for Connection {
     fn queued_bytes(&self) -> usize {
         queued_bytes(self.shared.stack.lock().socket(self.handle))
     }
 
     fn deliver_within(&mut self, within: Duration) {
-        let is_kept = std::mem::replace(&mut self.has_carried_a_request, true);
+        let is_kept = std::mem::replace(&mut self.is_kept, true);
         self.shared.change(|stack| stack.deliver_within(self.handle, within, is_kept));
     }
 
@@ -165,7 +186,7 @@ impl Io for Connection {
 
 impl AsyncRead for Connection {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
@@ -173,6 +194,9 @@ impl AsyncRead for Connection {
         if read.is_ready() {
             // The guest may be waiting for the room.
             self.shared.changed.notify_one();
+        }
+        if let Some(listener) = self.answer_listener.take_if(|_| !buffer.filled().is_empty()) {
+            let _ = listener.send(());
         }
         read
     }

@@ -22,6 +22,7 @@ mod outline;
 mod policy;
 mod relay;
 mod shared_stack;
+mod spare;
 mod stack;
 
 use std::cell::Cell;
@@ -53,6 +54,7 @@ use self::outlet::{OUT_OF_BOUNDS, Outlet};
 pub use self::policy::Policy;
 use self::relay::Relay;
 use self::shared_stack::SharedStack;
+use self::spare::Spares;
 pub use self::stack::NetworkState;
 use self::stack::Stack;
 use crate::limits::Throttle;
@@ -66,6 +68,7 @@ pub struct Network(Arc<Inner>);
 #[derive(Default)]
 struct Inner {
     shared: Arc<SharedStack>,
+    spares: Spares<Connection>,
     /// The calls to init that wait for a reply.
     calls: Mutex<Vec<(u32, oneshot::Sender<u64>)>>,
     listening: SetOnce<()>,
@@ -207,7 +210,13 @@ impl Network {
     }
 
     pub async fn connect(&self, port: u16) -> Result<Connection, GuestError> {
-        Connection::open(&self.0.shared, port).await
+        self.0.spares.connect(port, Connection::open(&self.0.shared, port)).await
+    }
+
+    /// See [`Guest::open_ahead`](roost_driver::Guest::open_ahead).
+    pub fn open_ahead(&self, port: u16) {
+        let shared = self.0.shared.clone();
+        self.0.spares.open_ahead(port, async move { Connection::open(&shared, port).await });
     }
 
     /// Whether a frame may be half written.

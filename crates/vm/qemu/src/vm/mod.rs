@@ -341,6 +341,10 @@ impl Guest for Vm {
         Ok(Box::new(self.qemu.network.connect(port.unwrap_or(self.default_port)).await?))
     }
 
+    fn open_ahead(&self, port: Option<u16>) {
+        self.qemu.network.open_ahead(port.unwrap_or(self.default_port));
+    }
+
     fn is_crowded(&self) -> bool {
         self.qemu.network.is_crowded()
     }
