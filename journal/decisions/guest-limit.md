@@ -46,7 +46,8 @@ Beside an endless loop they took 5.2 and 4.6 s.
 | Before | 415 of 2,840 | 40 to 50 | 949, with the outage's backlog | 51 to 68 | not in 45 s |
 | The first version | 182 of 2,226 | 41 to 55 | 18 | 98 to 108 | 19 s |
 | That, with clients that send four at a time | 2 of 1,420 | 67 to 72 | | | |
-FINAL
+
+The final rule, with its cap for a guest that is short of a core, has not been timed on real processes.
 
 We had guessed that a request costs no more in a crowd. Goodput doubled in the surge, which is more than the waste explains.
 
