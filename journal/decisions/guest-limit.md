@@ -19,7 +19,8 @@ The bound of 128 stays, for what long polls take in memory and connections. Prob
 | Twice the best latency, by the clock | After a real outage the first requests took 4 to 14 s, so guests were still flooded. This is the first version below. |
 | The same in the guest's CPU time | Better, but the first requests after a thaw cost up to four times the usual. So a guest that is short of a core is also held to 1 s of waiting. |
 | A limit from each round's CPU for an answer | A round of batched answers may take no CPU, and the limit ran away. |
-| Always in order | In the simulator, with seeds 0 and 1, the fleet was usual again 32 s after an outage, and never. With the newest first under overload it was 29 and 30 s. |
+| Always in order | In the simulator, with seeds 0 and 1, the fleet was usual again 32 s after an outage, and never. With the newest first after any refusal it was 29 and 30 s. |
+| The newest first after any refusal | A backlog that would have drained buried some requests at every try: 49 went unserved in `a_popular_guest_works_off_the_backlog_of_its_failover`. So only a client that gives up turns the order. The figures below are from before this change. |
 
 ## One server, at three times its capacity
 

@@ -6,8 +6,8 @@
 //! A request is refused as soon as the pace of its queue shows that its turn would come too late. A queue
 //! that has hardly moved shows nothing, since the guest may be holding long polls that will all end together.
 //!
-//! Requests go in order while all can be served in time. Once one has been refused or given up, the newest goes
-//! first until the queue is empty. Otherwise each would reach the guest just as its time, or its client's, ran out.
+//! Requests go in order, unless their clients are less patient than the deadline. Once one has given up, the newest
+//! goes first until the queue is empty. Otherwise each would reach the guest just as its client left.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -61,6 +61,8 @@ pub struct QueueTicket<'a> {
     guest: &'a dyn GuestGauge,
     port: Option<u16>,
     number: u64,
+    deadline: Instant,
+    is_refused: bool,
     delivered: Option<Instant>,
     is_answered: bool,
 }
@@ -86,9 +88,19 @@ impl GuestQueue {
     ) -> Result<QueueTicket<'a>> {
         let called = Arc::new(Notify::new());
         let number = self.0.lock().join(port, env.now(), guest, called.clone());
-        let (delivered, is_answered) = Default::default();
-        let ticket = QueueTicket { queue: self, env, guest, port, number, delivered, is_answered };
-        while let Some(until) = ticket.step(deadline)? {
+        let (is_refused, delivered, is_answered) = Default::default();
+        let mut ticket = QueueTicket {
+            queue: self,
+            env,
+            guest,
+            port,
+            number,
+            deadline,
+            is_refused,
+            delivered,
+            is_answered,
+        };
+        while let Some(until) = ticket.step().inspect_err(|_| ticket.is_refused = true)? {
             let _ = env.timeout_at(until, called.notified()).await;
         }
         Ok(ticket)
@@ -191,8 +203,8 @@ impl QueueTicket<'_> {
     }
 
     /// Says until when to wait, unless the request has been admitted.
-    fn step(&self, deadline: Instant) -> Result<Option<Instant>> {
-        let (mut state, now) = (self.queue.0.lock(), self.env.now());
+    fn step(&self) -> Result<Option<Instant>> {
+        let (mut state, now, deadline) = (self.queue.0.lock(), self.env.now(), self.deadline);
         state.fill(now, self.guest);
         let has_places = state.free_places > 0;
         let queue = state.port(self.port);
@@ -223,7 +235,7 @@ impl Drop for QueueTicket<'_> {
         let queue = state.port(self.port);
         queue.tickets -= 1;
         if let Some(position) = queue.position(self.number) {
-            queue.is_newest_first = true;
+            queue.is_newest_first |= !self.is_refused && now + WORK_AHEAD < self.deadline;
             return queue.remove(position);
         }
         match (&mut queue.limit, self.delivered.filter(|_| self.is_answered)) {

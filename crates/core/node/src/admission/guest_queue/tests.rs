@@ -190,20 +190,18 @@ async fn of_a_burst_all_that_fits_in_the_deadline_is_served_and_the_rest_is_refu
     let guest = Guest::opaque(1);
     let outcomes = join_all((0..1000).map(|_| guest.ask_to_sleep(Duration::ZERO, 20 * MS))).await;
     let served = outcomes.iter().flatten().count();
-    let early = outcomes.iter().filter(|it| it.is_err_and(|after| after <= 750 * MS)).count();
+    let early = outcomes.iter().filter(|it| it.is_err_and(|after| after <= 500 * MS)).count();
     assert!(served >= 430 && early >= 550, "{served} served, {early} refused early");
     assert!(guest.queue.0.lock().ports.values().all(|it| it.tickets == 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn under_lasting_overload_the_guest_stays_busy_and_those_served_hardly_wait() {
+async fn under_lasting_overload_the_guest_stays_busy_and_refusals_take_no_time() {
     let guest = Guest::opaque(1);
-    let outcomes = join_all((0..4000).map(|n| guest.ask_to_sleep(n * 10 * MS, 20 * MS))).await;
-    let (lasting, half) = (&outcomes[2000..3000], REQUEST_DEADLINE / 2);
-    let served_at_once = lasting.iter().filter(|it| it.is_ok_and(|after| after <= 20 * MS));
-    let refused_early =
-        lasting.iter().filter(|it| it.is_err_and(|after| after <= half + WORK_AHEAD));
-    assert_eq!((served_at_once.count(), refused_early.count()), (500, 500));
+    let outcomes = join_all((0..3000).map(|n| guest.ask_to_sleep(n * 10 * MS, 20 * MS))).await;
+    let served = outcomes[2000..].iter().flatten().count();
+    let refused_at_once = outcomes[2000..].iter().filter(|it| **it == Err(Duration::ZERO));
+    assert_eq!((served, refused_at_once.count()), (500, 500));
 }
 
 #[tokio::test(start_paused = true)]
