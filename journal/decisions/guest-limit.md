@@ -48,7 +48,8 @@ Beside an endless loop they took 5.2 and 4.6 s.
 | The first version | 182 of 2,226 | 41 to 55 | 18 | 98 to 108 | 19 s |
 | That, with clients that send four at a time | 2 of 1,420 | 67 to 72 | | | |
 
-The final rule, with its cap for a guest that is short of a core, has not been timed on real processes.
+Later versions ran on a third of that fleet, with two hosts and 12 requests a second. With the latency in CPU time, 4 of 374 were unserved after the outage, and the fleet was not usual in 30 s.
+With the cap for a guest that is short of a core too, none of 355 was, and it was usual again in 21 s.
 
 We had guessed that a request costs no more in a crowd. Goodput doubled in the surge, which is more than the waste explains.
 
