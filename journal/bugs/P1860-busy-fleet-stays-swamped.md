@@ -6,7 +6,7 @@
 
 ## Cause
 
-Each guest was handed up to 128 requests at once, and then worked for clients that had gone. [A limit that adapts](../decisions/guest-limit.md) has ended that, as
+Each guest was handed up to 128 requests at once, and then worked for clients that had gone. [A limit that adapts](../decisions/adaptive-concurrency.md) has ended that, as
 `a_surge_waits_in_the_hosts_so_that_guests_seldom_work_for_clients_that_have_gone` shows. What is left is the backlog of retries. The most popular guests work it off last, since they get no more CPU than the others.
 
 ## Known issue

@@ -34,7 +34,7 @@ Two of them shared their cores with another fleet. The client then had a thread 
 That was not proven. It has not happened since the client has had one thread.
 
 We did not build a lower or adaptive limit on a guest's concurrent requests. A host cannot tell a long poll from a request that waits for CPU,
-and the guest's CPU time does not help while it also runs a build. [That was wrong](guest-limit.md), and hosts now have one.
+and the guest's CPU time does not help while it also runs a build. [That was wrong](adaptive-concurrency.md), and hosts now have one.
 
 ## The weights of Linux in the simulator
 

@@ -11,7 +11,7 @@
 //!
 //! A long poll is no work, and a later request may be what releases it. Nothing in a request says so, but its
 //! guest does: it goes idle, or it uses more CPU than its answers account for. The requests that it has are then
-//! *exempt*. They count no longer, and twice as many may follow. `journal/decisions/guest-limit.md` has the figures.
+//! *exempt*. They count no longer, and twice as many may follow. `journal/decisions/adaptive-concurrency.md` has the figures.
 
 use std::collections::VecDeque;
 use std::time::Duration;
