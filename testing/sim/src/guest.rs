@@ -942,6 +942,20 @@ impl Guest for SimGuest {
         Ok(is_done)
     }
 
+    async fn copy_changes(&self, max_pages: usize) -> Result<usize, GuestError> {
+        let is_able = self.flushes_memory() && self.state.try_lock().is_ok();
+        let pages = Vec::from_iter(self.io.dirty.lock().keys().copied().take(max_pages));
+        let (pause, mut count) = (*self.copy_per_page.lock(), 0);
+        for page in pages.into_iter().filter(|_| is_able) {
+            OptionFuture::from(pause.map(|it| self.io.env.sleep(it))).await;
+            if let Some(word) = self.io.dirty.lock().remove(&page) {
+                self.io.launch.memory.write(page, &page_of(word));
+                count += 1;
+            }
+        }
+        Ok(count)
+    }
+
     async fn resume(&self) -> Result<(), GuestError> {
         drop(self.pause.lock().take());
         *self.is_hung_up.lock() = false;

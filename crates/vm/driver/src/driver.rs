@@ -372,6 +372,12 @@ pub trait Guest: Any + Send + Sync {
         self.copy_ahead(max_pages).await
     }
 
+    /// Like [`Guest::copy_ahead_anyway`], but it copies however few pages have changed, if that shortens
+    /// the next capture. Returns their weight.
+    async fn copy_changes(&self, _max_pages: usize) -> Result<usize, GuestError> {
+        Ok(0)
+    }
+
     /// A [`Guest::capture`] that nobody has asked for, of a guest that will run on. It does nothing
     /// that can be left out. It fails rather than save a state whose copy would draw the random
     /// numbers that this guest is about to.
@@ -382,7 +388,8 @@ pub trait Guest: Any + Send + Sync {
     /// Sends its process SIGCONT, in case somebody has stopped that.
     fn continue_process(&self) {}
 
-    /// Lets the guest run on after a capture. It does nothing to one that is not paused.
+    /// Lets the guest run on after a capture. It does nothing to one that is not paused. Connections may be
+    /// opened once it has first been polled.
     async fn resume(&self) -> Result<(), GuestError>;
 
     /// Keeps a guest that has just been captured, as a cache of that capture. Until it is thawed it

@@ -14,6 +14,7 @@ mod fork_sets;
 mod growth;
 mod guests;
 mod hosts;
+mod idle_sleeps;
 mod itself;
 mod keeping_awake;
 mod lagging;

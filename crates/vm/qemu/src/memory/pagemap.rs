@@ -132,9 +132,9 @@ impl Mapping {
 
     /// This blocks.
     pub fn scan(&self) -> io::Result<Scan> {
-        let (mut scan, page) = (Scan::default(), |at| (at - self.address) / PAGE_BYTES as u64);
+        let mut scan = Scan::default();
         write_tracking::scan(&self.page_table, self.addresses(0..self.pages), 0, |run, flags| {
-            let pages = page(run.start)..page(run.end);
+            let pages = self.pages_at(run);
             // A write makes a private copy, so a page that is still the file's was only read.
             if flags & (PAGE_IS_WRITTEN | PAGE_IS_FILE) == PAGE_IS_WRITTEN {
                 scan.written.insert(pages.clone());
@@ -144,6 +144,22 @@ impl Mapping {
             }
         })?;
         self.check_alive().map(|()| scan)
+    }
+
+    /// Only [`Scan::written`], which has far fewer runs to report. This blocks.
+    pub fn written(&self) -> io::Result<PageSet> {
+        let (mut written, all) = (PageSet::default(), self.addresses(0..self.pages));
+        write_tracking::scan(&self.page_table, all, PAGE_IS_WRITTEN, |run, flags| {
+            if flags & PAGE_IS_FILE == 0 {
+                written.insert(self.pages_at(run));
+            }
+        })?;
+        self.check_alive().map(|()| written)
+    }
+
+    fn pages_at(&self, addresses: Range<u64>) -> Range<u64> {
+        let page = |at| (at - self.address) / PAGE_BYTES as u64;
+        page(addresses.start)..page(addresses.end)
     }
 
     fn addresses(&self, pages: Range<u64>) -> Range<u64> {

@@ -16,7 +16,7 @@ impl Vm {
         let ledger = self.ledger.clone().lock_owned().await;
         let copy = move |ledger: &mut Ledger, saving: Saving| {
             ledger.discard_freed(saving, false);
-            match saving.mapping.scan()?.written {
+            match saving.mapping.written()? {
                 written if written.len() > most => Ok(None),
                 written if written.len() <= max_pages => Ok(Some(true)),
                 written => ledger.copy_ahead(saving, written.iter().collect(), max_pages).map(Some),
@@ -25,6 +25,22 @@ impl Vm {
         let copied = self.copy_pages(ledger, !self.saved.may_nest(), copy).await;
         let too_much = || GuestError::Unsupported("it has written too much memory".into());
         copied.map_err(|error| self.lost(error))?.ok_or_else(too_much)
+    }
+
+    /// See [`roost_driver::Guest::copy_changes`].
+    pub(super) async fn copy_and_protect(&self, max_pages: usize) -> Result<usize, GuestError> {
+        // A capture reads again every page that is not protected.
+        if self.saved.may_nest() {
+            return Ok(0);
+        }
+        let ledger = self.ledger.clone().lock_owned().await;
+        let copy = move |ledger: &mut Ledger, saving: Saving| {
+            ledger.discard_freed(saving, false);
+            let (before, written) = (saving.space.written_weight(), saving.mapping.written()?);
+            ledger.copy_ahead(saving, written.iter().collect(), max_pages)?;
+            Ok(saving.space.written_weight() - before)
+        };
+        self.copy_pages(ledger, true, copy).await.map_err(|error| self.lost(error))
     }
 
     /// See [`roost_driver::Guest::capture_briefly`].

@@ -216,16 +216,24 @@ impl Vm {
         ledger: OwnedMutexGuard<Ledger>,
         mailbox: Option<Mailbox>,
     ) -> Result<Bytes, GuestError> {
-        let captured = async {
-            let devices = self.qemu.save_devices().await?;
+        let saving_memory = async {
             let save = |ledger: &mut Ledger, saving: Saving| {
                 ledger.save(saving)?;
                 Ok((ledger.residency.working_set(), ledger.residency.recurring.clone()))
             };
             self.qemu.files.forget_faults();
-            Ok((devices, self.copy_pages(ledger, self.holds_no_pages(), save).await?))
+            let (used, recurring) = self.copy_pages(ledger, self.holds_no_pages(), save).await?;
+            let (mut set, surprises) =
+                self.working_set.learn_unstaged(&used, &self.saved.surprises);
+            set.trust(&recurring);
+            let (runs, history) = set.save();
+            self.memory.set_working_set(runs);
+            self.memory.set_likely(surprises.likely());
+            Ok((surprises, history))
         };
-        let (devices, (used, recurring)) = captured.await.map_err(|error| self.lost(error))?;
+        // QEMU writes nothing to the guest's memory as it saves the devices.
+        let both = tokio::try_join!(self.qemu.save_devices(), saving_memory);
+        let (devices, learnt) = both.map_err(|error| self.lost(error))?;
 
         if mailbox.is_none() {
             metrics::counter!("roost_linux_unparked_captures_total").increment(1);
@@ -238,12 +246,7 @@ impl Vm {
             self.qemu.network.outlet().map(|it| it.addresses.save()).unwrap_or_default();
         saved.set_devices(&devices, !self.was_saved_with_cached_files());
         saved.network = self.qemu.network.state();
-        let (mut set, runs);
-        (set, saved.surprises) = self.working_set.learn_unstaged(&used, &saved.surprises);
-        set.trust(&recurring);
-        (runs, saved.history) = set.save();
-        self.memory.set_working_set(runs);
-        self.memory.set_likely(saved.surprises.likely());
+        (saved.surprises, saved.history) = learnt;
         Ok(self.captured.lock().insert(saved.write()).clone())
     }
 
@@ -472,17 +475,21 @@ impl Guest for Vm {
         self.copy_while_running(max_pages, usize::MAX).await
     }
 
+    async fn copy_changes(&self, max_pages: usize) -> Result<usize, GuestError> {
+        self.copy_and_protect(max_pages).await
+    }
+
     async fn capture_briefly(&self) -> Result<Bytes, GuestError> {
         self.capture_if_parked().await
     }
 
     async fn resume(&self) -> Result<(), GuestError> {
         self.frozen.lock().take();
+        self.qemu.network.reopen();
         drop(self.ledger.lock().await);
         if !self.is_alive() {
             return Err(GuestError::Gone);
         }
-        self.qemu.network.reopen();
         self.unpark().await
     }
 

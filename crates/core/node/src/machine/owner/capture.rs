@@ -11,7 +11,7 @@ use futures::FutureExt;
 use roost_driver::GuestError;
 use roost_fence::record::Resume;
 use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Instant};
+use roost_types::{Code, Env, Instant};
 use tokio::sync::OwnedMutexGuard;
 
 use super::reasons::Found;
@@ -41,6 +41,8 @@ pub(super) struct Save {
 pub(super) enum Uncaptured {
     /// The guest carries on, and this is what to tell whoever asked.
     Refused(RouteError),
+    /// The guest carries on, since a request has come for it during its idle sleep.
+    Unwanted,
     Crashed,
 }
 
@@ -93,7 +95,13 @@ impl Owner<'_> {
     /// is idle and may be kept frozen.
     pub(super) async fn stop_running(&mut self, save: &mut Save) -> Result<(), Uncaptured> {
         let is_kept = save.purpose == SaveFor::Idleness && self.may_pause();
-        let captured = self.close_and_capture(save).await;
+        let (began, is_idle) = (self.env.now(), save.purpose == SaveFor::Idleness);
+        let note_pause = |env: &Env| {
+            if is_idle {
+                metrics::histogram!("roost_sleep_pause_seconds").record(env.now() - began);
+            }
+        };
+        let captured = self.close_and_capture(save).await.inspect_err(|_| note_pause(&self.env));
         let (mut capture, _pause) = captured.inspect_err(|_| save.gate.reopen())?;
         save.gate.close(NETWORK_DELAY).await;
         (capture.is_sleep, capture.drops_timeout) = (true, save.purpose == SaveFor::Pause);
@@ -111,6 +119,7 @@ impl Owner<'_> {
             self.guest = Guest::Gone(Some(resume));
             save.gate.kill_guest().await;
         }
+        note_pause(&self.env);
         metrics::counter!("roost_sleeps_total").increment(1);
         Ok(())
     }
@@ -243,6 +252,7 @@ impl Owner<'_> {
         let crashed = || format!("machine {} crashed before it could be saved", self.context.name);
         drop(reply.send(Err(match &why {
             Uncaptured::Refused(refusal) => refusal.clone(),
+            Uncaptured::Unwanted => self.not_saved("it has a request"),
             Uncaptured::Crashed => RouteError::Failed(Code::Interrupted.because(crashed())),
         })));
         self.end_save(Err(why)).await
@@ -274,6 +284,9 @@ impl Owner<'_> {
         let devices = async {
             self.await_volume(save).await?;
             let (devices, is_parked) = self.step(phase, self.pause_and_copy(save)).await??;
+            if save.purpose == SaveFor::Idleness && self.has_waiting_request() {
+                return Err(Uncaptured::Unwanted);
+            }
             save.is_hung |= !is_parked;
             let too_large = || self.not_saved("its device state is too large").into();
             self.spaces.store_devices(devices).map(|it| (it, is_parked)).ok_or_else(too_large)
@@ -294,6 +307,12 @@ impl Owner<'_> {
         // A host of format 6 would keep this through a boot of its own.
         let software = save.gate.guest.software().filter(|_| self.env.formats().has_v7());
         Ok((Capture::new(&self.spaces, date, resume, self.captured_on, software, is_first), pause))
+    }
+
+    fn has_waiting_request(&self) -> bool {
+        self.context
+            .mailbox
+            .has(|it| it.command().is_none() && it.starts_guest() && !it.is_abandoned())
     }
 
     /// Commits what a guest has written to its volume since its sync. QEMU's stop would wait for that too,
@@ -347,7 +366,7 @@ impl Owner<'_> {
     pub(super) fn resume(&self, gate: &RequestGate, pause: Pause) {
         self.recovery().begin_run(&*gate.guest, self.env.now());
         let guest = gate.guest.clone();
-        self.env.spawn(async move {
+        let mut resuming = Box::pin(async move {
             tokio::select! {
                 biased;
                 () = guest.exited() => {}
@@ -356,6 +375,10 @@ impl Owner<'_> {
             }
             drop(pause);
         });
+        // The gate is reopened next, so the guest has to take connections by then.
+        if resuming.as_mut().now_or_never().is_none() {
+            self.env.spawn(resuming);
+        }
     }
 
     pub(super) fn too_busy(&self) -> RouteError {

@@ -322,6 +322,7 @@ impl Owner<'_> {
         match self.sleep(SaveFor::Move, by).await {
             Ok(()) => {}
             Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
+            Err(Uncaptured::Unwanted) => unreachable!("only an idle sleep gives way to a request"),
             Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
         }
         let stays_awake = self.reason_to_run(Found::Nothing).is_some();

@@ -15,7 +15,7 @@ use roost_types::Instant;
 use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
 
 use super::capture::{Save, Uncaptured};
-use super::stager::Goal;
+use super::stager::{Goal, Stager};
 use super::{Guest, Owner, Run, Step, machine_of};
 use crate::calls::{Report, RouteError};
 use crate::machine::disks::FrozenDisk;
@@ -222,7 +222,12 @@ impl Owner<'_> {
             // A guest cannot be stopped until its volume is durable.
             let settled = self.env.timeout(VOLUME_STALLED_AFTER, self.spaces.settle_volume()).await;
             settled.map_err(GuestError::unavailable)?;
-            stager.round(goal, &*save.gate.guest, &memory, &self.env).await
+            let round = stager.round(goal, &*save.gate.guest, &memory, &self.env).await?;
+            if round.is_none() {
+                let fits = || memory.unsaved_weight() < max_pages;
+                Stager::default().catch_up(&*save.gate.guest, &memory, fits).await?;
+            }
+            Ok(round)
         };
         let phase = Phase::Saving(save.purpose, SaveStep::CopyingAhead);
         let outcome = match self.step(phase, copying).await {

@@ -1,4 +1,4 @@
-//! Pre-copy: uploading a running guest's memory in rounds, so that a capture has little left to copy.
+//! Pre-copy: copying and uploading a running guest's memory in rounds, so that a capture has little left to copy.
 //!
 //! Flushes, sleeps and moves differ only in their [`Goal`], and in how long they go on.
 
@@ -6,6 +6,7 @@ use roost_chunks::{Frozen, PageSet, Space};
 use roost_driver::{Guest, GuestError};
 use roost_types::{Env, Instant};
 
+use crate::tuning::machine::MEMORY_STEP_PAGES;
 use crate::tuning::uploads::QUICK_ROUND;
 
 /// What the pages that are left for the capture have to fit.
@@ -75,6 +76,29 @@ impl Stager {
         Ok(Some(round))
     }
 
+    /// Copies the guest's changes into its `memory`, and uploads nothing, until a stop would find next to
+    /// none. It goes on only while that `is_wanted`.
+    pub async fn catch_up(
+        mut self,
+        guest: &dyn Guest,
+        memory: &Space,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<(), GuestError> {
+        while is_wanted() && !self.has_recopied_much(memory.unsaved_pages()) {
+            let pages = guest.copy_changes(MEMORY_STEP_PAGES).await?;
+            self.pages += pages;
+            // So few take some milliseconds, in which a guest changes little.
+            if pages <= MEMORY_STEP_PAGES / 4 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_recopied_much(&self, distinct_pages: usize) -> bool {
+        2 * self.pages > 3 * distinct_pages
+    }
+
     pub fn has_begun(&self) -> bool {
         self.pages > 0
     }
@@ -83,7 +107,7 @@ impl Stager {
     /// cost. A move gives up soonest, since it only gets longer by that, and a host short of memory last.
     pub fn is_outrun(&self, goal: Goal, memory_pages: u64) -> bool {
         match goal {
-            Goal::Link { .. } => 2 * self.pages > 3 * self.distinct.len(),
+            Goal::Link { .. } => self.has_recopied_much(self.distinct.len()),
             Goal::Pause(_) => self.pages as u64 > memory_pages,
             Goal::Memory(_) => self.pages as u64 >= 2 * memory_pages,
         }

@@ -1,6 +1,7 @@
 //! The goals that a save and a move give the [`Stager`]. A flush has its own, in `flush.rs`.
 
 use std::ops::ControlFlow::Continue;
+use std::time::Duration;
 
 use roost_driver::GuestError;
 use roost_types::tuning::REQUEST_DEADLINE;
@@ -38,6 +39,19 @@ impl Owner<'_> {
             Ok(())
         };
         self.step(phase, staging).await?
+    }
+
+    /// Copies what the guest has changed while it still runs, for as long as it stays idle for `timeout`. If its sleep is
+    /// abandoned, those pages go with its next capture.
+    pub(super) async fn copy_while_idle(
+        &self,
+        save: &Save,
+        timeout: Duration,
+    ) -> Result<(), Uncaptured> {
+        let (gate, is_idle) = (&save.gate, || save.gate.check_idle(timeout).is_ok());
+        let copying = Stager::default().catch_up(&*gate.guest, &self.spaces.memory, is_idle);
+        let phase = Phase::Saving(save.purpose, SaveStep::Staging);
+        self.step(phase, copying).await?.map_err(|error| self.uncaptured(error))
     }
 
     /// There is none if the guest's whole memory would fit.

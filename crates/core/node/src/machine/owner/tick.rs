@@ -101,12 +101,18 @@ impl Owner<'_> {
         }
     }
 
-    /// Requests are let in until the guest has synced, since that may have to wait for the bucket.
+    /// A request abandons this at any step, and nothing is then committed. Requests are let in until the guest's
+    /// pages have been copied and it has synced. One that comes later waits only for the rest of the capture.
     async fn sleep_for_idleness(&mut self, timeout: Duration) -> Step {
         let (by, mut idle_at) = (self.env.now() + IDLE_PAUSE_TIMEOUT, None);
         let Some(mut save) = self.new_save(SaveFor::Idleness, by) else { return Continue(()) };
         let slept = async {
             self.make_room(&mut save).await?;
+            self.copy_while_idle(&save, timeout).await?;
+            idle_at = save.gate.check_idle(timeout).err();
+            if idle_at.is_some() {
+                return Ok(());
+            }
             self.sync(&mut save, SaveStep::Syncing).await?;
             idle_at = save.gate.close_if_idle(timeout, save.sync_began).err();
             save.by = self.env.now() + IDLE_PAUSE_TIMEOUT;
