@@ -38,26 +38,28 @@ pub fn begin(userfaultfd: impl AsRawFd, addresses: Range<u64>) -> io::Result<()>
 
 /// Makes pages count as not written.
 pub fn protect(pagemap: &File, addresses: Range<u64>) -> io::Result<()> {
-    walk(pagemap, addresses, PM_SCAN_WP_MATCHING, 0, &mut [], |_, _| ())
+    walk(pagemap, addresses, PM_SCAN_WP_MATCHING, [0, 0], &mut [], |_, _| ())
 }
 
 /// Shows `visit` each run of tracked `addresses` that is in the page tables and has every flag of
-/// `required`, with its flags. Call [`check_alive`] before trusting what it has not found.
+/// `required`, with those of its flags that are `wanted`. [`PAGE_IS_FILE`] takes several times as long as
+/// the others, since it is not in the page tables. Call [`check_alive`] before trusting what it has not found.
 pub fn scan(
     pagemap: &File,
     addresses: Range<u64>,
     required: u32,
+    wanted: u32,
     visit: impl FnMut(Range<u64>, u32),
 ) -> io::Result<()> {
     let regions = &mut [page_region { start: 0, end: 0, categories: 0 }; 256];
-    walk(pagemap, addresses, 0, required, regions, visit)
+    walk(pagemap, addresses, 0, [required, wanted], regions, visit)
 }
 
 fn walk(
     pagemap: &File,
     Range { mut start, end }: Range<u64>,
     action: u32,
-    required: u32,
+    [required, wanted]: [u32; 2],
     regions: &mut [page_region],
     mut visit: impl FnMut(Range<u64>, u32),
 ) -> io::Result<()> {
@@ -75,7 +77,7 @@ fn walk(
             category_mask: required.into(),
             // "Written" only means "not protected", which is true of a hole as well.
             category_anyof_mask: (PAGE_IS_PRESENT | PAGE_IS_SWAPPED).into(),
-            return_mask: (PAGE_IS_FILE | PAGE_IS_PRESENT | PAGE_IS_WRITTEN).into(),
+            return_mask: wanted.into(),
         };
         // SAFETY: the kernel writes to `scan`, and to at most `vec_len` of `regions`.
         let found = unsafe { ioctl(pagemap, PAGEMAP_SCAN, &mut scan) }?;

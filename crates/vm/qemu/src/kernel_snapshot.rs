@@ -65,7 +65,7 @@ impl KernelSnapshot {
         let devices = qemu.save_devices().await?;
         let mapping = qemu.mapping.clone();
         let copy = move || {
-            let written = Vec::from_iter(mapping.scan()?.written.iter());
+            let written = Vec::from_iter(mapping.scan(&Default::default())?.written.iter());
             if written.len() > MAX_KERNEL_SNAPSHOT_PAGES {
                 return Ok(None);
             }

@@ -169,7 +169,8 @@ impl Planner<'_> {
     /// Returns how many chunks it takes out of each pack.
     fn gather(&self, plan: &mut Plan, room: &mut u64) -> BTreeMap<PackNumber, u64> {
         let mut gathered = BTreeMap::new();
-        if self.hot_places.sure.is_empty() {
+        // A fork's first commit may well be its last, and its cold wake is no worse than its parent's.
+        if self.hot_places.sure.is_empty() || self.own_packs().next().is_none() {
             return gathered;
         }
         let eager = &self.layout.layers[..eager_layers(&self.layout.layers, self.hot_pages)];
@@ -179,7 +180,7 @@ impl Planner<'_> {
         let reads = cover(self.layout, places);
         let reads = match self.layout.patches.is_empty() {
             true => self.reads_to_gather(reads),
-            false => unsettled_reads_to_gather(reads, self.fresh),
+            false => unsettled_reads_to_gather(reads, self.fresh, |read| self.is_shared(read)),
         };
         for (extent, count) in reads {
             let Some(left) = room.checked_sub(count as u64) else { break };
@@ -200,14 +201,15 @@ impl Planner<'_> {
         gathered
     }
 
+    /// An ancestor's chunks are shared, in the bucket and in caches, and a copy would not be.
+    fn is_shared(&self, (extent, count): &(Extent, usize)) -> bool {
+        let pack = self.layout.packs.get(&extent.pack);
+        *count >= SHARED_READ_CHUNKS && pack.is_some_and(|pack| pack.id.log != *self.log)
+    }
+
     fn reads_to_gather(&self, mut reads: Vec<(Extent, usize)>) -> Vec<(Extent, usize)> {
         let limit = WAKE_READS + self.hot_pages / READ_CHUNKS as usize * 2;
-        // An ancestor's chunks are shared, in the bucket and in caches, and a copy would not be.
-        let is_shared = |(extent, count): &mut (Extent, usize)| {
-            let pack = self.layout.packs.get(&extent.pack);
-            *count >= SHARED_READ_CHUNKS && pack.is_some_and(|pack| pack.id.log != *self.log)
-        };
-        let left_alone = reads.extract_if(.., is_shared).count();
+        let left_alone = reads.extract_if(.., |read| self.is_shared(read)).count();
         least_useful(reads, limit.saturating_sub(left_alone).max(WAKE_READS), self.fresh)
     }
 
@@ -283,13 +285,17 @@ fn least_useful(mut reads: Vec<(Extent, usize)>, limit: usize, fresh: u64) -> Ve
 /// The wake rule for a space with patches. Its hot chunks stay in use for long, so it pays to gather
 /// them into long reads, which are then *settled* until they are mostly waste. When the others are too
 /// many, the smallest goes, and then each that is no larger than all that go with it.
-fn unsettled_reads_to_gather(mut reads: Vec<(Extent, usize)>, fresh: u64) -> Vec<(Extent, usize)> {
+fn unsettled_reads_to_gather(
+    mut reads: Vec<(Extent, usize)>,
+    fresh: u64,
+    is_shared: impl Fn(&(Extent, usize)) -> bool,
+) -> Vec<(Extent, usize)> {
     let is_wasteful = |(extent, count): &mut (Extent, usize)| {
         extent.count as usize - *count > (MAX_WASTE_RATIO * *count).max(MIN_LONG_READ_CHUNKS)
     };
     reads.sort_by_key(|(_, count)| *count);
     let wasteful = Vec::from_iter(reads.extract_if(.., is_wasteful));
-    reads.retain(|(_, count)| *count < SETTLED_CHUNKS);
+    reads.retain(|read| read.1 < SETTLED_CHUNKS && !is_shared(read));
     let must_go = (reads.len() + 1).saturating_sub(MAX_UNSETTLED_READS);
     let mut total = fresh as usize + wasteful.iter().map(|(_, count)| count).sum::<usize>();
     let mut taken = 0;

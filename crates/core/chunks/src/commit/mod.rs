@@ -41,6 +41,8 @@ pub struct Added {
 /// A commit that is ready to be written. Dropping it loses nothing.
 #[must_use = "call `committed` once the entry has landed"]
 pub struct Staged {
+    /// The bytes of the entry's body and of its side packs.
+    pub bytes: usize,
     chunks: Chunks,
     advances: Vec<Advance>,
 }
@@ -108,8 +110,8 @@ impl Draft {
 
     /// Waits until the side packs are durable. The entry's object must begin with these bytes.
     pub async fn finish(self) -> Result<(Vec<Bytes>, Staged), DraftError> {
-        let chunks = self.writer.chunks.clone();
-        Ok((self.writer.finish().await?, Staged { chunks, advances: self.advances }))
+        let (bytes, chunks) = (self.writer.bytes, self.writer.chunks.clone());
+        Ok((self.writer.finish().await?, Staged { bytes, chunks, advances: self.advances }))
     }
 }
 

@@ -40,6 +40,8 @@ pub(super) struct PackWriter {
     /// Whether a side pack that fails is sent again until it lands.
     pub keeps_trying: bool,
     pub observer: Option<Observer>,
+    /// The bytes of all its packs so far.
+    pub bytes: usize,
     body: Vec<Bytes>,
     body_end: Offset,
     /// What the next side pack must weigh to test the link, if that needs a test.
@@ -64,6 +66,7 @@ impl PackWriter {
             observer: None,
             test_bytes: None,
             is_past_test: false,
+            bytes: 0,
             body: Vec::new(),
             body_end: Offset::default(),
             next_tag: chunks.0.env.random(),
@@ -164,7 +167,7 @@ impl PackWriter {
     /// it is right whether or not the commit lands.
     #[roost_types::boxed]
     async fn encode(
-        &self,
+        &mut self,
         batch: Batch,
         at: Offset,
         segment: Segment,
@@ -176,7 +179,9 @@ impl PackWriter {
             frames::pack(batch.pages, at)
         };
         // A page takes some four times as long to compress as to hash.
-        self.chunks.compute(4 * count, keep).await
+        let (bytes, frames) = self.chunks.compute(4 * count, keep).await;
+        self.bytes += bytes.len();
+        (bytes, frames)
     }
 
     pub async fn await_uploads(&mut self, leave: usize) -> Result<(), DraftError> {

@@ -88,6 +88,28 @@ fn small_changes_upload_little_and_a_drifting_working_set_wakes_in_few_reads() {
 }
 
 #[test]
+fn a_forks_first_sleep_copies_none_of_its_parents_pages() {
+    const PAGES: u64 = 24_000;
+    run(async {
+        let mut memory = Memory::new(PAGES).await;
+        let set = runs_of((0..PAGES).step_by(6));
+        memory.edit((0..3000).step_by(6), 0, 24);
+        memory.space.set_working_set(set.clone());
+        memory.sleep().await;
+        let parents = memory.space.manifest();
+        memory.rig.pin("wren", &parents);
+        memory.space = Space::open(&memory.host, parents, SPACE_PAGES).with_patches();
+        memory.edit((0..3000).step_by(6), 64, 24);
+        memory.space.set_working_set(set);
+        memory.rig.meter().written_bytes = 0;
+        memory.rig.commit(&memory.host, "wren", &memory.space).await;
+        let kib = memory.rig.meter().written_bytes >> 10;
+        assert!(kib <= 100, "{kib} KiB");
+        memory.assert_bucket_holds_it().await;
+    });
+}
+
+#[test]
 fn patches_that_pile_up_are_folded_into_their_pages() {
     const PAGES: u64 = 8000;
     run(async {

@@ -3,6 +3,9 @@
 //! A page is protected and *then* read, so a write is either in what is saved or shows at the next
 //! scan. Protection does not stop KVM from writing to a page that it holds for a nested guest. So a
 //! guest that may be running one is left unprotected, and its changes are found by hashing.
+//!
+//! Half of the pages that a wake writes end as they were, as when a count rises and falls. Those that the
+//! last wake wrote too are found by hashing, and are not saved again.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,6 +15,7 @@ use roost_chunks::{Hash, PageSet, Space, hash_pages};
 
 use super::Mapping;
 use super::freed::Freed;
+use super::pagemap::Scan;
 use super::residency::Residency;
 use crate::platform::cores;
 use crate::tuning::{BATCH_PAGES, MAX_SAVERS, MIN_TRIM_PAGES, PAGES_PER_SAVER};
@@ -22,7 +26,10 @@ pub struct Ledger {
     /// The pages that were last saved without being protected, each with the hash of what the
     /// machine's memory holds.
     unprotected: BTreeMap<u64, Hash>,
-    /// The pages that have been saved since the last capture.
+    /// The same for some of the pages that were written before the last capture, or have been since.
+    #[serde(skip)]
+    recent: BTreeMap<u64, Hash>,
+    /// The pages that have been written since the last capture, as far as they have been copied.
     changed: PageSet,
     /// The page from which [`Ledger::copy_ahead`] goes on.
     next_ahead: u64,
@@ -42,7 +49,7 @@ pub struct Saving<'a> {
     pub may_protect: bool,
 }
 
-/// A page that has been saved, with its hash if it was not protected.
+/// A page that has been written, and that the machine's memory now has, with its hash if that was needed.
 type Saved = (u64, Option<Hash>);
 
 /// How a frozen guest's memory can be made smaller.
@@ -61,10 +68,22 @@ impl Ledger {
         let freed = saving.freed.lock().take(is_stopped);
         let count = saving.space.discard(&freed);
         metrics::counter!("roost_linux_pages_freed_total").increment(count as u64);
-        self.unprotected.retain(|page, _| !freed.contains(*page));
+        if freed.is_empty() {
+            return;
+        }
+        for hashes in [&mut self.unprotected, &mut self.recent] {
+            hashes.retain(|page, _| !freed.contains(*page));
+        }
         for pages in [&mut self.changed, &mut self.mapped, &mut self.copies] {
             pages.subtract(&freed);
         }
+    }
+
+    /// This blocks.
+    pub fn scan(&self, saving: Saving) -> io::Result<Scan> {
+        let mut copies = self.copies.clone();
+        copies.add(&self.changed);
+        saving.mapping.scan(&copies)
     }
 
     /// Saves pages that a running guest has `written`, up to a weight of about `max_pages`, and says
@@ -85,7 +104,7 @@ impl Ledger {
             let freed = saving.freed.lock();
             let in_use = Vec::from_iter(pages.iter().copied().filter(|it| !freed.contains(*it)));
             let saved = self.copy(saving, &in_use)?;
-            self.note_saved(saved);
+            self.note_saved(saved, saving);
         }
         self.next_ahead = batches.peek().map_or(self.next_ahead, |pages| pages[0]);
         saving.mapping.check_alive().map(|()| batches.peek().is_none())
@@ -94,14 +113,15 @@ impl Ledger {
     /// Saves the pages that the stopped guest has changed. This blocks.
     pub fn save(&mut self, saving: Saving) -> io::Result<()> {
         self.discard_freed(saving, true);
-        let scan = saving.mapping.scan()?;
+        let scan = self.scan(saving)?;
         let saved = self.copy_in_parallel(saving, &Vec::from_iter(scan.written.iter()))?;
         saving.mapping.check_alive()?;
-        self.note_saved(saved);
+        self.note_saved(saved, saving);
         if saving.may_protect {
             self.unprotected.clear();
         }
         let mut used = std::mem::take(&mut self.changed);
+        self.recent.retain(|page, _| used.contains(*page));
         self.copies.add(&used);
         used.add(&scan.mapped.without(&self.mapped));
         self.residency.note(used);
@@ -140,26 +160,37 @@ impl Ledger {
             mapping.protect(pages)?;
         }
         metrics::counter!("roost_linux_pages_read_total").increment(pages.len() as u64);
-        let needs_hashes = !may_protect || !self.unprotected.is_empty();
+        let has_room = self.recent.len().max(pages.len()) < PAGES_PER_SAVER;
         mapping.read(pages, |pages, contents| {
+            let needs_hashes = !may_protect
+                || !self.unprotected.is_empty()
+                || has_room
+                || pages.iter().any(|page| self.recent.contains_key(page));
             let mut hashes = needs_hashes.then(|| hash_pages(contents)).into_iter().flatten();
             for (&page, bytes) in pages.iter().zip(contents) {
                 let hash = hashes.next();
-                if hash.is_none() || self.unprotected.get(&page) != hash.as_ref() {
-                    space.write(page, bytes);
-                    saved.push((page, hash.filter(|_| !may_protect)));
+                let is_in =
+                    |hashes: &BTreeMap<_, _>| hash.is_some() && hashes.get(&page) == hash.as_ref();
+                if !is_in(&self.unprotected) {
+                    saved.push((page, hash));
+                    if !is_in(&self.recent) {
+                        space.write(page, bytes);
+                    }
                 }
             }
         })?;
         Ok(saved)
     }
 
-    fn note_saved(&mut self, saved: Vec<Saved>) {
+    fn note_saved(&mut self, saved: Vec<Saved>, saving: Saving) {
         self.changed.add(&saved.iter().map(|(page, _)| *page).collect());
         for (page, hash) in saved {
+            self.unprotected.remove(&page);
+            self.recent.remove(&page);
             match hash {
-                Some(hash) => self.unprotected.insert(page, hash),
-                None => self.unprotected.remove(&page),
+                Some(hash) if !saving.may_protect => self.unprotected.insert(page, hash),
+                Some(hash) if self.recent.len() < PAGES_PER_SAVER => self.recent.insert(page, hash),
+                _ => None,
             };
         }
     }

@@ -12,7 +12,7 @@ use roost_types::PAGE_BYTES;
 
 use super::apart;
 use super::fuse::MEMORY;
-use crate::tuning::{BATCH_PAGES, WAKE_TRANSLATION_BYTES};
+use crate::tuning::{BATCH_PAGES, MAX_SAVERS, PAGES_PER_SAVER, WAKE_TRANSLATION_BYTES};
 
 type Page = [u8; PAGE_BYTES];
 
@@ -130,12 +130,28 @@ impl Mapping {
         runs_of(pages.iter().copied()).iter().try_for_each(|run| protect(run.pages()))
     }
 
-    /// This blocks.
-    pub fn scan(&self) -> io::Result<Scan> {
+    /// Scans a guest in which the `copies` are known to be QEMU's own. This blocks.
+    pub fn scan(&self, copies: &PageSet) -> io::Result<Scan> {
+        // A write makes a private copy, so a page that is still the file's was only read. The kernel is slow
+        // to tell those, so where most pages are known, it is asked only about the others.
+        let is_mostly_known = copies.len() >= PAGES_PER_SAVER * MAX_SAVERS;
+        let wanted = PAGE_IS_PRESENT | PAGE_IS_WRITTEN;
+        let mut scan = self
+            .scan_range(0..self.pages, wanted | if is_mostly_known { 0 } else { PAGE_IS_FILE })?;
+        if is_mostly_known {
+            let unknown = scan.written.without(copies);
+            scan.written.subtract(&unknown);
+            for span in unknown.spans(BATCH_PAGES / 4) {
+                scan.written.add(&self.scan_range(span, wanted | PAGE_IS_FILE)?.written);
+            }
+        }
+        self.check_alive().map(|()| scan)
+    }
+
+    fn scan_range(&self, pages: Range<u64>, wanted: u32) -> io::Result<Scan> {
         let mut scan = Scan::default();
-        write_tracking::scan(&self.page_table, self.addresses(0..self.pages), 0, |run, flags| {
+        write_tracking::scan(&self.page_table, self.addresses(pages), 0, wanted, |run, flags| {
             let pages = self.pages_at(run);
-            // A write makes a private copy, so a page that is still the file's was only read.
             if flags & (PAGE_IS_WRITTEN | PAGE_IS_FILE) == PAGE_IS_WRITTEN {
                 scan.written.insert(pages.clone());
             }
@@ -143,18 +159,7 @@ impl Mapping {
                 scan.mapped.insert(pages);
             }
         })?;
-        self.check_alive().map(|()| scan)
-    }
-
-    /// Only [`Scan::written`], which has far fewer runs to report. This blocks.
-    pub fn written(&self) -> io::Result<PageSet> {
-        let (mut written, all) = (PageSet::default(), self.addresses(0..self.pages));
-        write_tracking::scan(&self.page_table, all, PAGE_IS_WRITTEN, |run, flags| {
-            if flags & PAGE_IS_FILE == 0 {
-                written.insert(self.pages_at(run));
-            }
-        })?;
-        self.check_alive().map(|()| written)
+        Ok(scan)
     }
 
     fn pages_at(&self, addresses: Range<u64>) -> Range<u64> {

@@ -16,7 +16,7 @@ impl Vm {
         let ledger = self.ledger.clone().lock_owned().await;
         let copy = move |ledger: &mut Ledger, saving: Saving| {
             ledger.discard_freed(saving, false);
-            match saving.mapping.written()? {
+            match ledger.scan(saving)?.written {
                 written if written.len() > most => Ok(None),
                 written if written.len() <= max_pages => Ok(Some(true)),
                 written => ledger.copy_ahead(saving, written.iter().collect(), max_pages).map(Some),
@@ -36,7 +36,7 @@ impl Vm {
         let ledger = self.ledger.clone().lock_owned().await;
         let copy = move |ledger: &mut Ledger, saving: Saving| {
             ledger.discard_freed(saving, false);
-            let (before, written) = (saving.space.written_weight(), saving.mapping.written()?);
+            let (before, written) = (saving.space.written_weight(), ledger.scan(saving)?.written);
             ledger.copy_ahead(saving, written.iter().collect(), max_pages)?;
             Ok(saving.space.written_weight() - before)
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roost_chunks::{Frozen, Manifest, PackId};
 use roost_fence::record::{Machine, Snapshot, State};
 use roost_store::Class;
-use roost_types::{Error, EventKind};
+use roost_types::{Error, EventKind, PAGE_BYTES};
 
 use super::untold::Untold;
 use super::{Capture, Contents, Edit, Job, WriterTask};
@@ -22,6 +22,7 @@ pub(super) struct Entry {
     pub packed: Packed,
     /// What the root disk's space moves to, if it has pages in this entry.
     disk: Option<Manifest>,
+    memory_pages: usize,
     class: Class,
     upload: Upload,
     /// Whether it is the last of a sleep that no wake has followed.
@@ -204,6 +205,7 @@ impl WriterTask {
             "an entry has no more pages than its turn allows"
         );
 
+        let memory_pages = pages.memory.first().map_or(0, |it| it.unsaved_weight());
         let spaces: Vec<&Frozen> = pages.memory.into_iter().chain(pages.disk).collect();
         let upload = self.status.progress.begin_upload(turn_class, &spaces);
         let packing = disks::pack(&self.services, &self.writer, &spaces, class, &upload);
@@ -215,7 +217,16 @@ impl WriterTask {
         let disk = pages.disk.and(packed.manifests.last()).cloned();
         let mut machine = self.machine().clone();
         self.wake_order.lock().pass_mark_to(&mut machine);
-        Ok(Entry { machine, packed, disk, class, upload, ends_sleep: false, _turn: turn })
+        Ok(Entry {
+            machine,
+            packed,
+            disk,
+            memory_pages,
+            class,
+            upload,
+            ends_sleep: false,
+            _turn: turn,
+        })
     }
 
     /// Writes an entry whose record has had `edit`, unless it would change nothing.
@@ -225,7 +236,11 @@ impl WriterTask {
         edit: &Edit,
         label: &'static str,
     ) -> Result<(), CommitError> {
-        let Entry { mut machine, packed, disk, class, upload, ends_sleep, _turn } = entry;
+        let Entry { mut machine, packed, disk, memory_pages, class, upload, ends_sleep, _turn } =
+            entry;
+        if let Some(staged) = packed.staged.as_ref().filter(|_| memory_pages > 0) {
+            self.shrinkage = memory_pages * PAGE_BYTES / staged.bytes.max(1);
+        }
         let root = self.disk.as_ref().filter(|_| !edit.ends_run());
         let manifests = root.map(|root| root.manifests(disk.as_ref())).unwrap_or_default();
         let without_memory =

@@ -136,6 +136,7 @@ impl LogWriter {
             jobs: Jobs::new(arriving),
             disk: None,
             must_roll_back: false,
+            shrinkage: 1,
         };
         // The record of a machine that has lain dormant is no news.
         if context.status.get().record.is_none() {
@@ -306,6 +307,8 @@ struct WriterTask {
     disk: Option<Arc<RootDisk>>,
     /// Once a commit has failed, nothing that builds on its pages may be saved or acknowledged.
     must_roll_back: bool,
+    /// How many pages of memory the last entry that had any saved for each page that it uploaded.
+    shrinkage: usize,
 }
 
 impl WriterTask {

@@ -20,7 +20,8 @@ use super::entry::Grant;
 use super::{Contents, Job, WriterTask};
 use crate::calls::Detail;
 use crate::machine::disks::{CommitError, FrozenDisk};
-use crate::tuning::uploads::{FREE_PAGES, HANDICAP_PER_PAGE, REVIEW_INTERVAL};
+use crate::tuning::machine::MEMORY_STEP_PAGES;
+use crate::tuning::uploads::{FREE_PAGES, HANDICAP_PER_PAGE, REVIEW_INTERVAL, USUAL_STEP_PAGES};
 use crate::uploads::{Activity, Turn, TurnClass};
 
 pub(super) enum Errand {
@@ -88,7 +89,8 @@ impl WriterTask {
             let need = self.need_of(job);
             let own = volume.is_none().then(|| own_place.pages_for(&need, self)).flatten();
             let may_finish = need.pages <= FREE_PAGES || !self.would_hold_up_a_disk(job);
-            if let Some(pages) = own.filter(|&pages| may_finish && job.contents.fits(pages)) {
+            let last = own.map(|pages| self.pages_of_last_entry(job, pages));
+            if let Some(pages) = last.filter(|&pages| may_finish && job.contents.fits(pages)) {
                 drop(errands_place);
                 return Box::pin(self.finish(job, own_place.grant(&need, pages))).await;
             }
@@ -122,6 +124,17 @@ impl WriterTask {
                     () = self.until_news() => {}
                 }
             }
+        }
+    }
+
+    /// How many pages the last entry of `job` may have, in a turn for so many `pages`. Turns are sized by the
+    /// bytes that land, and memory mostly shrinks to a part of its size. A sleep that will fit then is one write.
+    fn pages_of_last_entry(&self, job: &Job, pages: usize) -> usize {
+        let is_sleep = matches!(&job.contents, Contents::All(capture) if capture.is_sleep);
+        match is_sleep && pages >= USUAL_STEP_PAGES {
+            // A wrong guess must not hold the link for long.
+            true => pages.max((self.shrinkage * USUAL_STEP_PAGES).min(MEMORY_STEP_PAGES / 2)),
+            false => pages,
         }
     }
 

@@ -127,14 +127,20 @@ impl GuestMemory {
         let mut usage = Usage::default();
         let page = |address: u64| (address - self.process.memory_at) / PAGE;
         for span in spans {
-            write_tracking::scan(&pagemap, self.addresses(span), PAGE_IS_WRITTEN, |run, flags| {
-                let pages = page(run.start)..page(run.end);
-                // A write makes a private copy, so a page that is still the file's was only read.
-                if flags & PAGE_IS_FILE == 0 {
-                    usage.written.insert(pages.clone());
-                }
-                usage.used.insert(pages);
-            })?;
+            write_tracking::scan(
+                &pagemap,
+                self.addresses(span),
+                PAGE_IS_WRITTEN,
+                PAGE_IS_FILE | PAGE_IS_WRITTEN,
+                |run, flags| {
+                    let pages = page(run.start)..page(run.end);
+                    // A write makes a private copy, so a page that is still the file's was only read.
+                    if flags & PAGE_IS_FILE == 0 {
+                        usage.written.insert(pages.clone());
+                    }
+                    usage.used.insert(pages);
+                },
+            )?;
         }
         write_tracking::check_alive(&pagemap)?;
         Ok(usage)
