@@ -12,6 +12,7 @@ TESTS_NEEDING=(
     'fuse_mounts           test(/^memory::fuse::/)'
     'git_history           test(/^upgrade::old_builds::/)'
     'haproxy               test(/^balancers::.*haproxy/)'
+    'jq                    test(/^moves::the_guides_script/)'
     'linux_guests          test(/^linux::/) | test(/^upgrade::old_builds::the_linux_data/) | test(/^upgrade::old_builds::beside::credentials/)'
     'openssh               test(/^linux::(grpc|ssh|waiting)::/) | test(/^upgrade::old_builds::the_linux_data/)'
     'high_priority         test(/^process::boost::/)'
@@ -66,6 +67,8 @@ has_loop_devices() {
 }
 
 has_haproxy() { has_programs haproxy; }
+
+has_jq() { has_programs jq; }
 
 has_scheduler_times() { works "the kernel does not time its threads" cat /proc/self/schedstat; }
 

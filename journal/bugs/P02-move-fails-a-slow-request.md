@@ -67,7 +67,7 @@ fails one. Each choice breaks a promise, and a longer wait only moves the limit,
 
 ## Untried
 
-An exit must cut a request, but a drain could wait longer, and `roost cp` could repeat a download that was cut.
+An exit must cut a request, though `--exit-within-s` lets an operator allow any time. A drain could wait longer too, and `roost cp` could repeat a download that was cut.
 
 ## Known issue
 

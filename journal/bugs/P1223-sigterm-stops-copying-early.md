@@ -14,7 +14,7 @@ The copying ended as soon as little memory was unsaved since its last round, wit
 
 ## Fix
 
-It now ends only if both hold.
+It now ends only if both hold, or if what the guest gave weighs under half of what may be left.
 
 ## Test
 

@@ -1,14 +1,21 @@
 # P1861. A rolling restart of a busy fleet stalls requests
 
-**State:** open
+**State:** fixed
 
-**Found by:** a separate test of `51536816`, on real processes. [The simulator](../decisions/simulated-cpu.md#the-peak-load) shows it too.
+**Found by:** a separate test of `51536816`, on real processes. [The simulator](../decisions/simulated-cpu.md#the-peak-load) showed it too.
+
+## How it showed
+
+With the hosts' cores 60% busy, requests for Linux machines waited for 10 to 30 s, and some went unserved.
 
 ## Cause
 
-A leaving host hands over up to 64 machines at once, to hosts that are chosen with no regard to their CPU. `/healthz` is 200 while a host is still swamped by restores, so the next restart comes too soon. No fix has been tried.
+A leaving host handed over up to 64 machines at once, to hosts that were chosen with no regard to their CPU or to their own coming restart. Its paused machines were taken at once too, by their next requests.
 
-## Known issue
+## Fix
 
-If the hosts' cores are 60% busy, requests for Linux machines can wait for 10 to 30 s in a rolling restart, and some go unserved.
-`known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s` shows it.
+[The taker paces a move](../decisions/paced-moves.md), and restarted hosts come first.
+
+## Tests
+
+`a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s` and `a_rolling_restart_that_waits_for_the_fleet_to_settle_moves_few_machines_twice`.

@@ -78,6 +78,7 @@ def arguments() -> argparse.Namespace:
     add("--cpu", type=positive, default=60, help="how busy the hosts' cores are kept, in percent (default: 60)")
     add("--after-s", type=positive, default=30, help="for how long after a fault calls count as its own (default: 30)")
     add("--longest-s", type=positive, default=60, help="the wait for the fleet to be usual again (default: 60)")
+    add("--hurry", action="store_true", help="restart the next host without waiting for the fleet to settle")
     add("--outage-s", type=positive, default=30, help="(default: 30)")
     add("--surge-s", type=positive, default=15, help="(default: 15)")
     args = parser.parse_args()

@@ -125,7 +125,7 @@ class Peak:
             await self.site.start([host])
             # As an operator would, where the build says when its hosts have settled.
             async with asyncio.timeout(SET_UP_S):
-                while not all(it.get("settled", True) for it in await self.living_hosts()):
+                while not self.args.hurry and not all(it.get("settled", True) for it in await self.living_hosts()):
                     await asyncio.sleep(0.2)
         return Aftermath()
 

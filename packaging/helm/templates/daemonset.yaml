@@ -59,6 +59,7 @@ spec:
             {{- range $name, $port := dict "ROOST_LISTEN" .Values.ports.clients "ROOST_PEER_LISTEN" .Values.ports.peers "ROOST_ADMIN_LISTEN" .Values.ports.admin }}
             {{- $_ := set $env $name (printf "$(NODE_IP):%d" (int $port)) }}
             {{- end }}
+            {{- $_ := set $env "ROOST_EXIT_WITHIN_S" (sub .Values.terminationGracePeriodSeconds 5) }}
             {{- if .Values.tlsSecret }}
             {{- $_ := set $env "ROOST_TLS_CERT" "/etc/roost/tls/tls.crt" }}
             {{- $_ := set $env "ROOST_TLS_KEY" "/etc/roost/tls/tls.key" }}

@@ -15,7 +15,8 @@ const HEADER: &str = "\
 | fault | leases taken: victims', others'; resigned | memories lost | never served, wasted | refusals (502s) | refusal p99, slowest \
 | p99: calm wakes | victims | other wakes | wakes 15 s after \
 | p99 of all: usual, troubled | usual after | CPU %: calm, most \
-| bucket calls/s: calm, most | gossip kB/s: calm, most |";
+| bucket calls/s: calm, most | gossip kB/s: calm, most \
+| it took | moved once, twice, thrice | CPU spread 30 s after |";
 
 #[derive(Parser)]
 struct Args {
@@ -80,8 +81,9 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         ("wiped", scenario(Fault::Wipe, 0, 0)),
         ("starved", scenario(Fault::Starve, 0, 60)),
         ("two-cores", crowded),
-        ("busy-none", busy(Fault::None, 0)),
-        ("busy-roll", busy(Fault::Roll, 60)),
+        ("busy-none", busy(Fault::None, 60)),
+        ("busy-roll", busy(Fault::Roll, 130)),
+        ("busy-roll-settled", busy(Fault::RollSettled, 130)),
         ("busy-kill", busy(Fault::Kill, 0)),
         ("busy-zone", busy(Fault::LoseComputer, 0)),
         ("busy-outage", busy(Fault::Freeze, 30)),
@@ -148,6 +150,9 @@ fn cells(report: &Report) -> Vec<String> {
         calm_and_most(|second| 100.0 * second.cpu),
         calm_and_most(|second| (second.lease_calls + second.other_calls) as f64),
         calm_and_most(|second| second.gossip_bytes as f64 / 1000.0),
+        time(report.fault_took),
+        format!("{:?}", report.moved),
+        report.cpu_spread_after.map_or("-".into(), |it| format!("{:.0}", 100.0 * it)),
     ]
 }
 

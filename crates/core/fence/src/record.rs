@@ -10,8 +10,9 @@ use bytes::Bytes;
 use roost_chunks::{Manifest, PackId};
 use roost_types::codec::{DecodeError, NeedsNewerFormat, Versions};
 use roost_types::{
-    Drivers, Epoch, FleetFormat, Formats, HostName, Incarnation, Life, LogName, MachineRow, Name,
-    PackedLabels, Platform, Position, Profile, Row, Settings, Shape, Value, WentBack, tagged,
+    Drivers, Epoch, FleetFormat, Formats, HostName, Incarnation, IncarnationId, Life, LogName,
+    MachineRow, Name, PackedLabels, Platform, Position, Profile, Row, Settings, Shape, Value,
+    WentBack, tagged,
 };
 use serde::{Deserialize, Serialize};
 
@@ -126,6 +127,8 @@ tagged! {
         ignorable unseen_since: Option<Epoch>,
         /// If it was imported together with its tokens, the life that those are for.
         ignorable kept_life: Option<Life>,
+        /// In a release, the host that is about to claim it. This is a hint, and binds nobody.
+        ignorable heir: Option<IncarnationId>,
     }
 }
 
@@ -596,6 +599,7 @@ impl Machine {
         row.labels = PackedLabels::if_small(self.profile.labels.pairs());
         row.project.clone_from(&self.profile.project);
         row.software = self.saved.software.as_ref().map(|it| it.id);
+        row.heir = self.heir.filter(|_| owner.is_none());
         row.wake_every_s = self.profile.wake_every_s;
         let kept_mib =
             self.snapshots().map(Snapshot::memory_mib).fold(self.larger_guest_mib, u32::max);

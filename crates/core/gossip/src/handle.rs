@@ -89,6 +89,16 @@ impl Gossip {
         protocol.members.all().map(|member| protocol.member(member)).collect()
     }
 
+    /// The live members that have been in the fleet for less than half as long as this incarnation.
+    pub fn newcomers(&self) -> Vec<IncarnationId> {
+        self.0.step(|protocol, now| {
+            let age = |id| protocol.members.get(id).map(|it| now - it.met_at).unwrap_or_default();
+            let live = protocol.members.live().map(|it| it.incarnation.id);
+            live.filter(|&id| 2 * age(id) + crate::tuning::SETTLING_TIME < age(protocol.me.id))
+                .collect()
+        })
+    }
+
     /// The members that do not answer, and are not known to have ended.
     pub fn missing(&self) -> Vec<IncarnationId> {
         let protocol = self.0.read();

@@ -82,6 +82,8 @@ pub struct MemberState {
     pub missed_at: Instant,
     /// When it died, if it is dead. A return that was too short for its rows to arrive does not count.
     pub out_of_touch_since: Instant,
+    /// When this host first heard of it.
+    pub met_at: Instant,
     returned_at: Instant,
     name_hash: u64,
 }
@@ -140,6 +142,7 @@ impl MemberList {
             since: now,
             missed_at: now,
             out_of_touch_since: now,
+            met_at: now,
             returned_at: now,
             name_hash: hash::text(incarnation.host.as_str()),
         });

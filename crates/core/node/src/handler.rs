@@ -129,7 +129,7 @@ pub(crate) async fn execute(
         Call::FreeSlots => Ok(Answer::FreeSlots(local.machines.free_slots())),
         Call::ReadPack(read) => Ok(local.host.homes.answer(&read).await),
         Call::Borrow { name, wants_all } => {
-            Ok(local.machines.borrow_ahead(&name, wants_all, deadline).await)
+            Ok(local.machines.prepare_for(&name, wants_all, deadline).await)
         }
         Call::Lend(hashes) => Ok(Answer::Pack(Some(local.host.parts.chunks.lend(hashes).await))),
         Call::FetchAhead { .. } => Ok(Answer::Done),

@@ -100,7 +100,7 @@ pub use deliveries::{Backlog, Courier};
 pub use event_log::EventFilter;
 pub use fair_limit::{FairLimit, Portion, Quota};
 pub use host::{Config, Parts};
-pub use machine::{Permit, Suspension, Wake};
+pub use machine::{ExitPlan, Permit, Suspension, Wake};
 pub use rate_limit::RateLimit;
 pub use roost_fence::project::{ProjectLife, Quotas};
 pub use roost_fence::webhooks::{Webhook, WebhookSettings};

@@ -23,7 +23,7 @@ use crate::event_log::EventLog;
 use crate::fair_limit::FairLimit;
 use crate::host::{Config, Host, Parts};
 use crate::local::LocalIncarnation;
-use crate::machine::Permit;
+use crate::machine::{ExitPlan, Permit};
 use crate::pack_homes::Homes;
 use crate::recent::Recent;
 use crate::relay::Relays;
@@ -307,6 +307,12 @@ impl Node {
             self.end_lease().await;
         }
         outcome
+    }
+
+    /// Has [`Node::shut_down`] and [`Node::end_lease`] be over `within` so long from now, whatever that
+    /// costs. A later call changes nothing.
+    pub fn plan_exit(&self, within: std::time::Duration) -> ExitPlan {
+        self.local().machines.plan_exit(within)
     }
 
     /// Tells the fleet that this host will be back in a moment. Call [`Node::shut_down`] next.

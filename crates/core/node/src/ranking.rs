@@ -9,6 +9,7 @@ use roost_types::{
 };
 
 use crate::liveness::FailureDetector;
+use crate::tuning::background::PRESSURE_GAP;
 use crate::tuning::routing::FIRST_CHOICES;
 
 /// What a host knows of itself sooner than gossip does.
@@ -40,7 +41,8 @@ impl Ranking<'_> {
             worse.sort_by_key(fit);
             worse
         });
-        roomy().filter(move |member| fit(member) == Fit::BEST).chain(worse.flatten())
+        let best = roomy().filter(move |member| fit(member) == Fit::BEST);
+        less_busy_first(needs, best).chain(worse.flatten())
     }
 
     /// The takers to offer a living host's machine to. An offer may fail only because the guest is
@@ -56,11 +58,23 @@ impl Ranking<'_> {
         takers
     }
 
+    /// Whether `host` could resume the machine's memory, and has room for all of it.
+    pub fn fits_well(self, name: &Name, host: &Member) -> bool {
+        let (settings, platform) = self.describe(name);
+        Fit::of(settings.memory_mib, platform, &host.summary) == Fit::BEST
+    }
+
+    /// The host that the machine `name` has been released for, if that still seems able to claim it.
+    pub fn heir(self, name: &Name) -> Option<Member> {
+        let id = self.gossip.get(&LogName::machine(name))?.machine()?.heir?;
+        let is_able = |it: &Member| it.status == Status::Alive && !it.summary.draining;
+        self.gossip.member(id).filter(|it| is_able(it) && !self.detector.is_silent(id))
+    }
+
     /// The first other host that could resume the machine's memory, and has room for all of it.
     pub fn other_with_room_for(self, name: &Name) -> Option<Member> {
-        let (settings, platform) = self.describe(name);
         let first = self.takers(name).find(|it| it.incarnation.id != self.me);
-        first.filter(|it| Fit::of(settings.memory_mib, platform, &it.summary) == Fit::BEST)
+        first.filter(|it| self.fits_well(name, it))
     }
 
     /// The takers that could resume the machine's memory, if this host could not.
@@ -179,6 +193,39 @@ impl Fit {
         };
         Self { loses_memory, room }
     }
+}
+
+/// A host's pressure on its CPU, in percent.
+pub(crate) fn cpu_of(host: &Summary) -> u8 {
+    host.condition.map_or(0, |it| it.cpu)
+}
+
+/// Whether `host` is short of CPU, and much more so than one with this `other_cpu`.
+pub(crate) fn is_much_busier(host: &Summary, other_cpu: u8) -> bool {
+    cpu_of(host) >= (2 * PRESSURE_GAP).max(other_cpu + PRESSURE_GAP)
+}
+
+/// Lets the second of `hosts` go before the first if that is far busier. A lost zone's machines are all
+/// placed on the same stale figures, so only two hosts are compared, and a gap that chance could make does
+/// not count. A probe costs too little to matter.
+pub(crate) fn less_busy_first(
+    needs: Drivers,
+    mut hosts: impl Iterator<Item = Member>,
+) -> impl Iterator<Item = Member> {
+    let mut two = [hosts.next(), None];
+    if let [Some(first), second] = &mut two
+        && needs != Drivers::NONE
+        && is_much_busier(&first.summary, 0)
+    {
+        *second = hosts.next();
+        let is_better = |it: &Summary| {
+            it.condition.is_some() && is_much_busier(&first.summary, cpu_of(it) + PRESSURE_GAP)
+        };
+        if second.as_ref().is_some_and(|it| is_better(&it.summary)) {
+            two.reverse();
+        }
+    }
+    two.into_iter().flatten().chain(hosts)
 }
 
 pub(crate) fn has_room(summary: &Summary) -> bool {

@@ -72,6 +72,8 @@ tagged! {
         ignorable earlier_epochs: u64,
         /// What its saved Linux memory runs, if that is known. Only a boot or a restore changes it.
         ignorable software: Option<crate::SoftwareId>,
+        /// Between two owners, the host that it was released for. That host has its pages.
+        ignorable heir: Option<IncarnationId>,
     }
 }
 

@@ -32,7 +32,8 @@ impl Item {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
                 machine.keeps_running = false;
                 machine.saved = machine.saved.usable();
-                (machine.held, machine.awaited, machine.unseen_since) = Default::default();
+                (machine.held, machine.awaited, machine.unseen_since, machine.heir) =
+                    Default::default();
             }
             (Kind::Volume, State::Volume(volume)) => {
                 (volume.holder, volume.origin, volume.shares) = (None, None, Vec::new());

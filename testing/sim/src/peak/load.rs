@@ -129,6 +129,25 @@ impl Load {
         self.machines.iter().map(is_theirs).collect()
     }
 
+    /// For each machine, how often it comes to another host between `start` and `end`.
+    pub async fn count_moves(&self, start: Duration, end: Duration) -> Vec<u32> {
+        let (world, mut seen) = (&self.world, vec![(None, 0); self.machines.len()]);
+        world.executor.sleep_until(start - RETRY_AFTER).await;
+        while world.now() < end {
+            for (machine, (last, moves)) in self.machines.iter().zip(&mut seen) {
+                let oracle = world.oracle();
+                let record = oracle.tail(&LogName::machine(&machine.name));
+                if let Some(owner) = record.and_then(|it| it.machine()?.owner.as_ref()) {
+                    *moves += u32::from(
+                        last.replace(owner.host.clone()).is_some_and(|it| it != owner.host),
+                    );
+                }
+            }
+            world.executor.sleep(RETRY_AFTER).await;
+        }
+        seen.into_iter().map(|(_, moves)| moves).collect()
+    }
+
     /// Sends `percent` of the load's requests until `end`, and waits until the last has ended. One
     /// machine of the first host gets `popular_per_s` more.
     pub async fn run(self: &Arc<Self>, percent: u32, popular_per_s: u32, end: Duration) {

@@ -49,6 +49,8 @@ pub enum Fault {
     Kill,
     /// Each host in turn gets SIGTERM and starts again. This ends as soon as the last is ready.
     Roll,
+    /// The same, but each restart also waits until every host has settled.
+    RollSettled,
     /// The load is five times as high.
     Surge,
     /// Every host is killed, and starts again with an empty cache.
@@ -157,13 +159,17 @@ impl Scenario {
             world.executor.sleep(CALM).await;
             let began = world.now() + 2 * CALM;
             let end = began + self.length + self.aftermath;
-            let (victims, seconds, ()) = futures::join!(
+            let (victims, (seconds, busy), moves, ()) = futures::join!(
                 self.inject(&world, &load, began),
                 report::watch(&world, began - CALM, end),
+                load.count_moves(began, end),
                 load.run(self.load_percent, self.popular_per_s, end)
             );
             let record = load.record.lock();
             report = Report::new(&world, &record, seconds, &victims, began..victims.until);
+            report.fault_took = victims.until - began;
+            report.moved = [1, 2, 3].map(|times| moves.iter().filter(|it| **it >= times).count());
+            report.cpu_spread_after = report::spread_after(&busy, CALM + report.fault_took);
         });
         Report { violation: outcome.violation, ..report }
     }
@@ -201,8 +207,8 @@ impl Scenario {
                 victims.iter().for_each(kill);
                 join_all(victims.iter().map(|host| world.send_crash_monitor(host))).await;
             }
-            Fault::Roll => {
-                roll(world, &hosts).await;
+            Fault::Roll | Fault::RollSettled => {
+                roll(world, &hosts, self.fault == Fault::RollSettled).await;
                 struck.until = world.now();
             }
             Fault::Surge => {
@@ -231,12 +237,15 @@ impl Scenario {
     }
 }
 
-/// Restarts each host as soon as the one before is ready, as a script that waits for `/healthz` does.
-async fn roll(world: &World, hosts: &[Arc<Host>]) {
+/// Restarts each host as soon as the one before is ready, as a script that waits for `/healthz` does, or
+/// else once that says that all have settled.
+async fn roll(world: &World, hosts: &[Arc<Host>], awaits_settled: bool) {
     for host in hosts {
         world.terminate(host).await;
         let host = world.restart(host);
         let is_ready = || host.node().is_some_and(|node| node.is_ready());
         assert!(world.until(60 * SECOND, is_ready).await, "{} did not come back", host.name);
+        let is_settled = || host.node().is_some_and(|it| it.hosts().iter().all(|it| it.is_settled));
+        assert!(!awaits_settled || world.until(60 * SECOND, is_settled).await, "it never settled");
     }
 }

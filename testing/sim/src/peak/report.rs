@@ -58,6 +58,12 @@ pub struct Report {
     pub unserved_afterwards: usize,
     /// How long after the fault's end the fleet was as usual for good. [`Duration::MAX`] for never.
     pub usual_after: Duration,
+    /// How long the fault lasted.
+    pub fault_took: Duration,
+    /// How many machines came to another host at least once, twice and three times.
+    pub moved: [usize; 3],
+    /// The busiest computer's share of CPU less the idlest one's, from 25 to 35 s after the fault's end.
+    pub cpu_spread_after: Option<f64>,
     /// Each second, from five before the fault.
     pub seconds: Vec<Second>,
 }
@@ -134,7 +140,6 @@ impl Report {
             all_p99: waits(troubled.clone(), &|_| true),
             unserved_afterwards: unserved.clone().filter(|it| it.due >= fault.end).count(),
             usual_after: usual_after(requests, fault.end, usual_p99),
-            violation: None,
             victims_robbed: robbed(true),
             others_robbed: robbed(false),
             resignations: oracle.leases_lost().filter(|(_, was_taken)| !was_taken).count(),
@@ -153,15 +158,28 @@ impl Report {
             recovered_p99: waits(troubled.end..Duration::MAX, &|it| it.is_wake),
             slowest_without_volume: without_volume.map(|it| it.wait).max().unwrap_or_default(),
             seconds,
+            ..Self::default()
         }
     }
 }
 
-/// Notes each second from `start` to `end`.
-pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<Second> {
+/// See [`Report::cpu_spread_after`]. A computer that has lost its hosts does not count.
+pub(super) fn spread_after(busy: &[Vec<Duration>], end: Duration) -> Option<f64> {
+    let seconds = busy.get(end.as_secs() as usize + 25..)?.get(..10)?;
+    let share = |computer: usize| seconds.iter().map(|it| it[computer].as_secs_f64() / 10.0).sum();
+    let shares = (0..seconds[0].len()).map(share).filter(|share: &f64| *share > 0.0);
+    Some(shares.clone().reduce(f64::max)? - shares.reduce(f64::min)?)
+}
+
+/// Notes each second from `start` to `end`, and for how much of it each computer's cores were busy.
+pub(super) async fn watch(
+    world: &World,
+    start: Duration,
+    end: Duration,
+) -> (Vec<Second>, Vec<Vec<Duration>>) {
     let cores = world.setup.hardware.map_or(1, |it| it.cores) as u32;
     let used = || Vec::from_iter(world.computers().iter().map(|it| it.used() / cores));
-    let mut seconds = Vec::new();
+    let (mut seconds, mut by_computer) = (Vec::new(), Vec::new());
     world.executor.sleep_until(start).await;
     while world.now() < end {
         let (used_before, counts_before) = (used(), world.oracle().conclude().1);
@@ -169,6 +187,7 @@ pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<
         let oracle = world.oracle();
         let gain = |what| oracle.counted(what) - counts_before.get(what).unwrap_or(&0);
         let mut busy = Vec::from_iter(zip(used(), used_before).map(|(now, before)| now - before));
+        by_computer.push(busy.clone());
         busy.sort_unstable();
         seconds.push(Second {
             cpu: busy.iter().sum::<Duration>().as_secs_f64() / busy.len() as f64,
@@ -183,5 +202,5 @@ pub(super) async fn watch(world: &World, start: Duration, end: Duration) -> Vec<
             moves: gain("rescues") + gain("moves"),
         });
     }
-    seconds
+    (seconds, by_computer)
 }

@@ -70,9 +70,26 @@ fn known_bug_a_busy_fleet_is_as_usual_10_s_after_a_surge() {
 
 /// P1861.
 #[test]
-#[should_panic(expected = "requests stalled")]
-fn known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s() {
-    assert!(run(Fault::Roll, 60).all_p99 < seconds(2), "requests stalled");
+fn a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s() {
+    let report = run(Fault::Roll, 60);
+    assert!(report.all_p99 < seconds(2) && report.unserved == 0, "requests stalled");
+}
+
+#[test]
+fn a_rolling_restart_that_waits_for_the_fleet_to_settle_moves_few_machines_twice() {
+    let report = run(Fault::RollSettled, 100);
+    assert!(report.all_p99 < seconds(2) && report.unserved == 0, "requests stalled");
+    // The first host's 12 have no restarted host to go to, and the last host must be given some.
+    assert!(report.moved[1] < 30, "{:?}", report.moved);
+}
+
+/// Ten seconds of one run vary by as many points with no fault at all, so this is a mean. Hashing alone
+/// leaves over 30.
+#[test]
+fn the_cores_are_within_20_points_of_each_other_30_s_after_a_host_is_killed() {
+    let spread = |seed| Scenario::busy_linux(Fault::Kill, seconds(0)).run(seed).cpu_spread_after;
+    let spreads = [0, 1, 2, 3].map(|seed| spread(seed).expect("the load lasts that long"));
+    assert!(spreads.iter().sum::<f64>() / 4.0 < 0.2, "{spreads:?}");
 }
 
 #[test]

@@ -364,3 +364,65 @@ fn a_checkpoint_or_a_fork_lets_a_short_request_finish_first_and_waits_for_no_lon
         });
     }
 }
+
+/// Tells `owner` to exit within so many seconds. Returns its complaint, if it has one, and how long that
+/// took by its own clock.
+async fn exit_within(world: &World, owner: &Arc<Host>, limit_s: u64) -> (Option<String>, Duration) {
+    let (node, began) = (owner.node().expect("it is up"), owner.env.now());
+    let leaving = owner.process.run(async move {
+        node.plan_exit(seconds(limit_s));
+        let outcome = node.shut_down().await;
+        node.end_lease().await;
+        outcome
+    });
+    let outcome = leaving.await.expect("it is up");
+    world.kill(owner);
+    (outcome.err().map(|unsaved| unsaved.to_string()), owner.env.now() - began)
+}
+
+#[test]
+fn an_exit_with_a_deadline_gives_requests_half_of_it_and_keeps_their_machines_memory() {
+    for (count, limit_s, length) in [(1, 6, 70), (2, 6, 70), (2, 20, 9), (2, 20, 11), (2, 600, 290)]
+    {
+        scenario_times(2, hosts(count), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, _) = owner_and_others(world, name);
+            let permit = enter(&owner, name).await.expect("all is well");
+            let request = finishes(world, permit, seconds(length));
+            let (has_finished, (complaint, took)) =
+                join(request, exit_within(world, &owner, limit_s)).await;
+            assert!(complaint.is_none() && took < seconds(limit_s), "{complaint:?} after {took:?}");
+            assert!(has_finished || 2 * length > limit_s, "the request was cut off");
+        });
+    }
+}
+
+#[test]
+fn an_exit_with_a_deadline_saves_a_hung_guests_disks_in_time() {
+    for (count, limit_s) in [(1, 5), (2, 5), (2, 30)] {
+        scenario(hosts(count), async |world| {
+            let name = &populate(world, "m", 1, 0).await[0];
+            let (owner, guest) = (owner_and_others(world, name).0, world.guests().remove(0));
+            guest.hang();
+            guest.excuse_its_end();
+            let (complaint, took) = exit_within(world, &owner, limit_s).await;
+            assert!(took < seconds(limit_s), "{took:?}");
+            assert!(
+                complaint.as_ref().is_some_and(|it| it.contains("disks are saved")),
+                "{complaint:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn an_exit_with_a_deadline_ends_in_time_while_the_bucket_is_away_and_says_what_is_lost() {
+    scenario(hosts(2), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (owner, _) = owner_and_others(world, name);
+        world.guests().remove(0).excuse_its_end();
+        let _outage = world.break_bucket(bucket(None, Symptom::Swallowed));
+        let (complaint, took) = exit_within(world, &owner, 20).await;
+        assert!(complaint.is_some() && took < seconds(20), "{complaint:?} after {took:?}");
+    });
+}

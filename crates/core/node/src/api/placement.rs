@@ -16,7 +16,7 @@ use super::Node;
 use crate::calls::{Answer, Call, Command, Create, Detail, FreeSlots, Offer, RouteError};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::ranking::{Fit, Survey, has_room};
+use crate::ranking::{Fit, Survey, has_room, less_busy_first};
 use crate::tuning::api::{FULL_HOSTS_ASKED, SET_MADE_WITHIN};
 use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 
@@ -155,10 +155,11 @@ impl Placement<'_> {
     /// has. That is final for the client, so every host is asked before it is said.
     async fn attempt(&mut self, local: &Arc<LocalIncarnation>) -> Result<Placed, RouteError> {
         let needs = self.create.settings.needs();
-        let (mut likely, full): (Vec<_>, Vec<_>) = local
+        let (likely, full): (Vec<_>, Vec<_>) = local
             .ranking()
             .eligible_with(self.name, needs)
             .partition(|member| has_room(&member.summary));
+        let mut likely = Vec::from_iter(less_busy_first(needs, likely.into_iter()));
         self.sort_by_fit(&mut likely);
         // A slot may have come free, and even a full host can say whether the name is taken.
         likely.extend(full.into_iter().take(FULL_HOSTS_ASKED));

@@ -372,7 +372,8 @@ async fn ask_takers(
     let ask = |taker: Member| async move {
         call_on(local, &taker.incarnation, Call::Status { name: name.clone() }, deadline).await
     };
-    let takers = local.ranking().eligible(name).take(FIRST_CHOICES);
+    let ranking = local.ranking();
+    let takers = ranking.heir(name).into_iter().chain(ranking.eligible(name)).take(FIRST_CHOICES);
     let mut answers = FuturesUnordered::from_iter(takers.map(ask));
     while let Some(answer) = answers.next().await {
         if let Ok(Answer::Report(report)) = answer {

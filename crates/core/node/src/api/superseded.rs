@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use super::Node;
 use crate::calls::{Command, Detail};
 use crate::machine::superseded::{Coming, Shelved};
-use crate::tuning::background::DRAIN_AT_ONCE;
+use crate::tuning::background::OFFERS_AT_ONCE;
 use crate::tuning::machine::{
     SUPERSEDED_AWAITED_FOR, SUPERSEDED_CAPTURE_FOR, UNCLAIMED_CHECK_INTERVAL,
 };
@@ -17,7 +17,7 @@ impl Node {
     /// Offers each guest that is set aside, as many at a time as a drain moves.
     pub(crate) async fn offer_superseded_guests(self) -> std::convert::Infallible {
         let (machines, turns) =
-            (self.local().machines.clone(), Arc::new(Semaphore::new(DRAIN_AT_ONCE)));
+            (self.local().machines.clone(), Arc::new(Semaphore::new(OFFERS_AT_ONCE)));
         loop {
             let (coming, node, turns) = (machines.shelf.next().await, self.clone(), turns.clone());
             self.env().spawn(async move { node.hand_over(coming, &turns).await });

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use roost_gossip::{Member, Status};
 use roost_types::{IncarnationId, Instant, Name};
 
-use super::drain::hand_over;
+use super::hand_over::{hand_over, hand_over_sleeper};
 use crate::local::LocalIncarnation;
 use crate::ranking::Fit;
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
-    FLEET_MOVES_PER_S, MOVES_AT_ONCE, SETTLE_FOR, SETTLE_PER_NEWCOMER, SHORTEST_BALANCE_ROUND,
+    FLEET_MOVES_PER_S, OFFERS_AT_ONCE, SETTLE_FOR, SETTLE_PER_NEWCOMER, SHORTEST_BALANCE_ROUND,
     STARVED_BELOW,
 };
 
@@ -52,11 +52,12 @@ pub async fn run(local: Arc<LocalIncarnation>) {
             moves.truncate(round.div_duration_f64(limit.interval()).round() as usize);
             let local = &local;
             let make = |it: Move| async move {
-                let copying = it.even_if_awake.then(|| local.machines.copy_ahead(&it.name));
-                let _mover = futures::future::OptionFuture::from(copying).await;
-                hand_over(local, &it.name, &it.taker, it.even_if_awake).await;
+                match it.even_if_awake {
+                    true => hand_over(local, &it.name, &it.taker, || true).await,
+                    false => hand_over_sleeper(local, &it.name, &it.taker).await,
+                }
             };
-            limit.for_each(&local.env, moves, MOVES_AT_ONCE, make).await;
+            limit.for_each(&local.env, moves, OFFERS_AT_ONCE, make).await;
         }
         // A host that lags has better uses for its time.
         let next = began + local.env.jitter(round * local.env.stretch());
@@ -116,6 +117,10 @@ impl Balancer {
         // A machine that has made no commit since it came has nothing in the cache to lose. Those
         // that were kept for their requests take turns at the end, or they might fill every round.
         let (mut owned, own) = (local.machines.owned(), local.machines.summary());
+        for (name, _, is_in_use) in &mut owned {
+            *is_in_use |=
+                local.machines.is_in_demand(name) && local.machines.is_costly_to_move(name);
+        }
         owned.sort_by_cached_key(|(name, position, is_in_use)| {
             (*is_in_use, local.machines.put_off_until(name), position.index)
         });

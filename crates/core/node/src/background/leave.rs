@@ -6,7 +6,8 @@
 //! have ended, and the host keeps it for as long as it speaks to its peers.
 //!
 //! A host that exits is usually back within seconds, with its cache. So a machine that can do without
-//! an owner for that long is offered to nobody (`reconcile/restarts.rs`).
+//! an owner for that long is offered to nobody (`reconcile/restarts.rs`). It is served here for as long as
+//! others wait for their takers, so that it has no owner only for those seconds.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -15,19 +16,20 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_fence::record::Machine;
+use roost_gossip::Member;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{Instant, Name};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
-use super::drain::offer;
+use super::hand_over::{prepare, transfer};
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
-use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
-    ANNOUNCE_FOR, DRAIN_AT_ONCE, DRAIN_PER_S, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR,
-    LEAVE_STEP_FOR, LOG_WAIT_AFTER, RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR,
+    ANNOUNCE_FOR, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER,
+    OFFERS_AT_ONCE, RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR, STARVED_BELOW,
 };
 
 /// Why a host has left with guests whose state may not be in the bucket.
@@ -80,8 +82,12 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
         stop,
         since: *stop.leaving_since.get_or_init(|| env.now()),
         is_for_good: *stop.was_draining.get_or_init(|| machines.is_draining()),
-        offer_rate: RateLimit::new(DRAIN_PER_S, 1),
-        turns: Semaphore::new(DRAIN_AT_ONCE),
+        offers: Semaphore::new(OFFERS_AT_ONCE),
+        releases: Semaphore::new(OFFERS_AT_ONCE),
+        preparing: TaskTracker::new(),
+        are_prepared: CancellationToken::new(),
+        offers_are_over: CancellationToken::new(),
+        out_of_time: CancellationToken::new(),
         stages: Mutex::default(),
         never_paused: Mutex::default(),
     };
@@ -91,12 +97,18 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
         biased;
         never = departure.see_all_off() => match never {},
         () = departure.until_done() => {}
+        () = machines.until_exit_stage(|it| it.saved_by) => machines.close(),
     }
     // Nothing else has the guests whose machines were taken, so this lasts while their owners read them.
     // It is cut short if sleepers are left here, which others can have only once the lease has ended.
     let (began, is_empty) = (env.now(), machines.summary().machines == 0);
     let since = || if is_empty { began.max(*machines.shelf.answered_at.lock()) } else { began };
-    let is_given_up = || env.now() >= since() + HAND_OVER_FOR || stop.told.is_cancelled();
+    let until = || {
+        machines
+            .exit_plan()
+            .map_or(since() + HAND_OVER_FOR, |it| it.saved_by.min(since() + HAND_OVER_FOR))
+    };
+    let is_given_up = || env.now() >= until() || stop.told.is_cancelled();
     while machines.shelf.count() > 0 && !is_given_up() {
         env.sleep(SHORT_PAUSE).await;
     }
@@ -112,6 +124,14 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
 
 /// Ends this process's last lease, and tells the fleet.
 pub async fn resign(local: &Arc<LocalIncarnation>) {
+    tokio::select! {
+        biased;
+        () = end_last_lease(local) => {}
+        () = local.machines.until_exit_stage(|it| it.gone_by) => {}
+    }
+}
+
+async fn end_last_lease(local: &Arc<LocalIncarnation>) {
     let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_answers()).await;
     local.lease.mark_as_last();
     let ended = async {
@@ -133,9 +153,16 @@ struct Departure<'a> {
     since: Instant,
     /// Whether the operator had drained the host, and so wants all its machines elsewhere.
     is_for_good: bool,
-    offer_rate: RateLimit,
-    /// Each offer takes one, and so does the release of a sleeping machine.
-    turns: Semaphore,
+    offers: Semaphore,
+    /// The release of a sleeping machine with no taker takes one.
+    releases: Semaphore,
+    /// Each costly move holds a token until its taker is ready for it.
+    preparing: TaskTracker,
+    /// Fires the first time that none does.
+    are_prepared: CancellationToken,
+    offers_are_over: CancellationToken,
+    /// Fires when the exit's deadline leaves guests no more time to pause.
+    out_of_time: CancellationToken,
     /// The machines whose loops are running.
     stages: Mutex<BTreeMap<Name, Stage>>,
     /// How many guests have been ended unsaved.
@@ -162,7 +189,8 @@ impl Departure<'_> {
         loop {
             let mut owned = self.local.machines.owned();
             owned.retain(|(name, ..)| !self.stages.lock().contains_key(name));
-            owned.sort_by_key(|(_, _, is_awake)| *is_awake);
+            // The sleepers must find the moves that they are to wait for.
+            owned.sort_by_cached_key(|(name, ..)| !self.local.machines.is_in_demand(name));
             for (name, ..) in owned {
                 self.stages.lock().insert(name.clone(), Stage::Begun);
                 loops.push(self.see_off(name));
@@ -172,7 +200,39 @@ impl Departure<'_> {
                 std::future::pending::<()>().await;
             };
             let _ = self.local.env.timeout(SHORT_PAUSE, run).await;
+            self.keep_time();
         }
+    }
+
+    /// Tells the loops of the stages that have come.
+    fn keep_time(&self) {
+        let (machines, now) = (&self.local.machines, self.local.env.now());
+        let (plan, is_told) = (machines.exit_plan(), self.stop.told.is_cancelled());
+        if !self.awaits_takers() {
+            self.are_prepared.cancel();
+        }
+        if is_told {
+            machines.hurry_requests(self.since);
+        }
+        if is_told && now >= self.since + HAND_OVER_IF_SIGNALLED_FOR
+            || plan.is_some_and(|it| now >= it.offers_by)
+        {
+            self.offers_are_over.cancel();
+        }
+        if plan.is_some_and(|it| now >= it.paused_by) {
+            self.out_of_time.cancel();
+        }
+    }
+
+    /// Whether some machine stays only until its taker is ready for it.
+    fn awaits_takers(&self) -> bool {
+        let has_time = self.local.env.now() < self.prepared_by() && !self.stop.told.is_cancelled();
+        has_time && !self.preparing.is_empty()
+    }
+
+    /// Until when machines may stay for the sake of a smoother move.
+    fn prepared_by(&self) -> Instant {
+        self.local.machines.exit_plan().map_or(self.since + HAND_OVER_FOR, |it| it.prepared_by)
     }
 
     /// The loop of one machine.
@@ -181,14 +241,18 @@ impl Departure<'_> {
         let mut stage = Stage::Begun;
         while machines.has_state_of(&name) {
             let must_end = async {
-                self.stop.told.cancelled().await;
+                tokio::select! {
+                    biased;
+                    () = self.stop.told.cancelled(), if stage == Stage::Overdue => {}
+                    () = self.out_of_time.cancelled() => {}
+                }
                 if !machines.is_running(&name) || !self.local.lease.is_live() {
                     std::future::pending().await
                 }
             };
             stage = tokio::select! {
                 biased;
-                () = must_end, if stage == Stage::Overdue => self.end_guest(&name).await,
+                () = must_end => self.end_guest(&name).await,
                 stage = self.try_to_release(&name) => stage,
             };
             self.stages.lock().insert(name.clone(), stage);
@@ -206,14 +270,16 @@ impl Departure<'_> {
         if self.leave_behind(name).await {
             return Stage::Begun;
         }
+        let preparing = local.machines.is_costly_to_move(name).then(|| self.preparing.token());
         let _mover = self.copy_ahead(name).await;
-        if !local.machines.summary().is_restarting() {
-            self.offer(name).await;
+        match local.machines.summary().is_restarting() {
+            true => drop(preparing),
+            false => self.offer(name, preparing).await,
         }
         if local.machines.has_state_of(name) && !local.machines.was_put_off(name, began) {
             let _turn = match local.machines.is_running(name) {
                 true => None,
-                false => Some(self.turns.acquire().await),
+                false => Some(self.releases.acquire().await),
             };
             self.command(name, Command::Release { even_if_awake: true }).await;
         }
@@ -228,6 +294,8 @@ impl Departure<'_> {
     /// false if it cannot, as when it has been woken meanwhile.
     async fn leave_behind(&self, name: &Name) -> bool {
         let (local, machines) = (self.local, &self.local.machines);
+        let has_taker =
+            || !machines.summary().is_restarting() && local.ranking().takers(name).next().is_some();
         let can_wait = || {
             let has_duties = |it: &Machine| {
                 it.keeps_running
@@ -236,11 +304,15 @@ impl Departure<'_> {
             };
             machines.report(name).is_some_and(|report| !report.is_awake)
                 && machines.record(name).is_some_and(|it| !it.machine().is_some_and(has_duties))
+                && !(machines.is_in_demand(name) && machines.is_costly_to_move(name) && has_taker())
         };
         if self.is_for_good || !can_wait() {
             return false;
         }
-        let _turn = self.turns.acquire().await;
+        if !machines.summary().is_restarting() {
+            self.are_prepared.cancelled().await;
+        }
+        let _turn = self.releases.acquire().await;
         if can_wait() {
             local.host.left_behind.insert(name.clone(), true, local.env.now());
             self.command(name, Command::Release { even_if_awake: false }).await;
@@ -254,7 +326,7 @@ impl Departure<'_> {
     /// exit longer, and a host may be killed for that. So this is done only at first, only if another
     /// host can go on serving the guest, and while the operator is content to wait.
     async fn copy_ahead(&self, name: &Name) -> Option<impl Send> {
-        let until = self.since + HAND_OVER_FOR;
+        let until = self.prepared_by();
         self.local.ranking().takers(name).next().filter(|_| self.local.env.now() < until)?;
         tokio::select! {
             biased;
@@ -266,29 +338,75 @@ impl Departure<'_> {
 
     /// Offers the machine to the hosts that could take it, if there are any. Takers that do not
     /// answer must not keep it from being saved, so the time for this is limited.
-    async fn offer(&self, name: &Name) {
-        let (local, env) = (self.local, &self.local.env);
-        let mut until = self.since + HAND_OVER_FOR;
-        if local.machines.is_running(name) {
-            until = until.max(env.now() + REQUEST_DEADLINE);
-        }
-        if env.now() >= until || local.ranking().takers(name).next().is_none() {
-            return;
+    async fn offer(&self, name: &Name, mut preparing: Option<impl Send>) {
+        let (local, env, machines) = (self.local, &self.local.env, &self.local.machines);
+        // Moves that have waited in vain for their takers do not all go at one moment. Sleepers stop
+        // waiting early, so that there is time to offer them all.
+        let (third, is_in_demand) =
+            ((self.prepared_by() - self.since) / 3, machines.is_in_demand(name));
+        let prepared_by = match is_in_demand {
+            true => self.prepared_by() - third.mul_f64(env.random() as f64 / u64::MAX as f64),
+            false => self.since + third,
+        };
+        let mut until = (self.since + HAND_OVER_FOR).max(self.prepared_by());
+        if machines.is_running(name) || is_in_demand && preparing.is_some() {
+            until = until.max(env.now().max(prepared_by) + REQUEST_DEADLINE);
         }
         let offered = async {
-            let _turn = self.turns.acquire().await;
-            env.sleep_until(self.offer_rate.reserve(env.now())).await;
-            offer(local, name).await;
+            let _turn = self.offers.acquire().await;
+            for taker in self.takers(name) {
+                let (began, _promise) =
+                    (env.now(), machines.moves.promise(name, taker.incarnation.id));
+                let is_there = tokio::select! {
+                    biased;
+                    () = self.stop.told.cancelled() => true,
+                    () = env.sleep_until(prepared_by) => true,
+                    is_there = prepare(local, name, &taker, prepared_by) => is_there,
+                };
+                if is_there {
+                    preparing = None;
+                    transfer(local, name, &taker, true).await;
+                }
+                // A machine that was put off is no fault of the taker's, and others should have their turn.
+                if !machines.owns(name) || machines.was_put_off(name, began) {
+                    break;
+                }
+            }
         };
-        let told_to_stop = async {
-            self.stop.told.cancelled().await;
-            env.sleep_until(self.since + HAND_OVER_IF_SIGNALLED_FOR).await;
-        };
-        tokio::select! {
-            biased;
-            () = told_to_stop => {}
-            _ = env.timeout_at(until, offered) => {}
+        if env.now() < until && local.ranking().takers(name).next().is_some() {
+            tokio::select! {
+                biased;
+                () = self.offers_are_over.cancelled() => {}
+                _ = env.timeout_at(until, offered) => {}
+            }
         }
+    }
+
+    /// The takers of a machine, best first. In a rolling restart every other host is about to leave too,
+    /// so one that has restarted already comes first, for as long as it has less than its share.
+    fn takers(&self, name: &Name) -> Vec<Member> {
+        let (local, gossip) = (self.local, self.local.gossip());
+        let mut takers = local.ranking().takers_of_a_move(name);
+        if self.is_for_good || !local.machines.is_costly_to_move(name) {
+            return takers;
+        }
+        let owns = |id| gossip.owned_by(id) as f64;
+        let slots = takers.iter().map(|it| it.summary.slots as f64).sum::<f64>();
+        let owned = takers.iter().map(|it| owns(it.incarnation.id)).sum::<f64>() + owns(local.id());
+        let fullness = |it: &Member| {
+            let id = it.incarnation.id;
+            (owns(id) + local.machines.moves.promised_to(id) as f64) / it.summary.slots as f64
+        };
+        let (restarted, ranking) = (gossip.newcomers(), local.ranking());
+        let suitable = takers.iter().enumerate().filter(|(_, it)| {
+            restarted.contains(&it.incarnation.id)
+                && fullness(it) < owned / slots / STARVED_BELOW
+                && ranking.fits_well(name, it)
+        });
+        if let Some((best, _)) = suitable.min_by(|a, b| fullness(a.1).total_cmp(&fullness(b.1))) {
+            takers[..=best].rotate_right(1);
+        }
+        takers
     }
 
     /// Ends a guest that has not paused, since it would die with its host and lose what it wrote to
@@ -318,7 +436,7 @@ impl Departure<'_> {
             let (now, unsaved) = (env.now(), machines.unsaved());
             let was_left = std::mem::replace(&mut left, machines.summary().machines);
             let is_starting = self.stages.lock().keys().any(|name| machines.is_starting(name));
-            if left < was_left || is_starting || !unsaved.is_empty() {
+            if left < was_left || is_starting || !unsaved.is_empty() || self.awaits_takers() {
                 moved_at = now;
             }
             // The end of the lease frees saved machines too, so their releases are not worth a

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use roost_types::Name;
 use roost_types::tuning::{REQUEST_DEADLINE, TICK};
 
-use super::drain::hand_over;
+use super::hand_over::hand_over;
 use crate::calls::{Answer, Command};
 use crate::local::LocalIncarnation;
 use crate::machine::{Preconditions, Sheddable};
@@ -56,8 +56,7 @@ async fn shed_one(local: &Arc<LocalIncarnation>) {
 /// Moves a machine to a host with room for its whole size, so that it does not by itself make that one short.
 async fn move_if_room(local: &Arc<LocalIncarnation>, name: &Name) {
     let Some(taker) = local.ranking().other_with_room_for(name) else { return };
-    let _mover = local.machines.copy_ahead(name).await;
-    hand_over(local, name, &taker, true).await;
+    hand_over(local, name, &taker, || true).await;
     local.env.sleep(MEMORY_SAMPLE_INTERVAL).await;
 }
 

@@ -60,8 +60,8 @@ pub(crate) enum Call {
     Usage { name: Name, life: Life },
     /// Asks the owner for the last lines that a machine has printed, with their dates.
     ConsoleLines { name: Name, life: Life },
-    /// Has a host that is about to be offered a machine borrow the machine's working set from its
-    /// owner's cache, or all its memory.
+    /// Has a host that is about to be offered a machine find a place for it, and borrow its working set
+    /// from its owner's cache. For a machine that is about to run there, it borrows all the memory.
     Borrow { name: Name, wants_all: bool },
     /// Asks for those of these chunks that a host has in its cache. The answer is a `Pack`.
     Lend(Vec<Hash>),

@@ -78,12 +78,6 @@ impl CpuScheduler {
         self.state.lock().pressure()
     }
 
-    /// Whether a guest waits to thaw or to start, or a lost host's machine to be taken over.
-    #[allow(dead_code)]
-    pub fn has_starts_waiting(&self) -> bool {
-        self.state.lock().has_starts_waiting()
-    }
-
     /// Waits until `job` may begin. Only a job of a class that a client can retry is ever refused.
     pub async fn admit(self: &Arc<Self>, job: Job) -> Result<CpuPermit> {
         self.is_active.store(true, Relaxed);
@@ -103,7 +97,6 @@ impl CpuScheduler {
 
     /// Waits until the host has room for a machine that `needs` these drivers to move here. No other
     /// job waits for this permit.
-    #[allow(dead_code)]
     pub async fn admit_move(self: &Arc<Self>, needs: Drivers) -> CpuPermit {
         let job = Job::new(Class::Move, Cost::of(needs), self.env.now());
         self.admit(job).await.expect("a move is never refused")

@@ -1,15 +1,60 @@
-//! How this host is doing: its pressure, and whether it has settled.
+//! How this host is doing: its pressure, whether it has settled, and which machines make its load.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use roost_gossip::Condition;
+use roost_types::Name;
 
-use super::gauges::Sample;
 use super::phase::{Phase, StartStep};
+use super::sample::Sample;
 use super::table::Machines;
-use crate::tuning::background::PRESSURE_STEP;
+use crate::tuning::background::{PRESSURE_STEP, SETTLE_FOR, SHORTEST_BALANCE_ROUND};
 
 impl Machines {
+    /// The last sample, unless a move has begun since.
+    pub(super) fn condition(&self, has_machines_to_give: bool) -> Condition {
+        let last = self.sample.lock().condition;
+        let has_moves = has_machines_to_give || !self.moves.under_way.is_empty();
+        Condition { is_settled: last.is_settled && !has_moves, ..last }
+    }
+
+    /// How much CPU time each Linux guest has used, whether it runs or is paused.
+    pub fn cpu_times(&self) -> BTreeMap<Name, Duration> {
+        let used = |name: Name| {
+            let time = self.status(&name)?.guest?.upgrade()?.cpu_time()?;
+            Some((name, time))
+        };
+        self.names_where(|it| it.gate.is_some() || it.is_frozen)
+            .into_iter()
+            .filter_map(used)
+            .collect()
+    }
+
+    /// Each machine's share of the CPU time that guests have used since they had used so much `before`.
+    /// Those that should stay are left out, and so are those whose move would gain next to nothing.
+    pub fn loads_since(&self, before: &BTreeMap<Name, Duration>) -> Vec<(Name, f32)> {
+        let gain = |(name, time): (Name, Duration)| {
+            let gain = time.checked_sub(*before.get(&name)?)?;
+            Some((name, gain))
+        };
+        let mut gains = Vec::from_iter(self.cpu_times().into_iter().filter_map(gain));
+        let all: Duration = gains.iter().map(|it| it.1).sum();
+        gains.retain(|(name, gain)| {
+            *gain > SHORTEST_BALANCE_ROUND / 50 && self.may_move_unasked(name)
+        });
+        gains.into_iter().map(|(name, gain)| (name, gain.div_duration_f32(all))).collect()
+    }
+
+    /// Whether a move would cut no client's lasting connection, and has not lately had to be put off.
+    pub fn may_move_unasked(&self, name: &Name) -> bool {
+        self.status(name).is_some_and(|it| {
+            !it.holds_connections
+                && it.gate.is_none_or(|gate| !gate.has_long_lived_requests())
+                && it.put_off_until.is_none_or(|at| self.env.now() > at + SETTLE_FOR.end)
+        })
+    }
+
     /// Measures the host, and tells the fleet if much has changed.
     pub fn sample_condition(&self) {
         let (summary, cpu) = (self.summary(), self.host.cpu.pressure());
@@ -20,17 +65,18 @@ impl Machines {
         }
         let resuming = self
             .names_where(|it| matches!(it.phase, Phase::Starting(_, StartStep::Resuming { .. })));
-        let (resuming, mut last) = (BTreeSet::from_iter(resuming), self.gauges.last.lock());
+        let (resuming, mut last) = (BTreeSet::from_iter(resuming), self.sample.lock());
         let most = resources.into_iter().map(|it| it.1).fold(0.0, f32::max);
+        let cpu = last.cpu + (cpu - last.cpu) / 3.0;
         let condition = Condition {
             pressure: coarsely(most, last.condition.pressure),
             cpu: coarsely(cpu, last.condition.cpu),
             // A busy host is always restoring some machine. One that spans two samples has had to wait.
             is_settled: self.gossip().is_caught_up()
-                && self.gauges.moves.is_empty()
+                && self.moves.under_way.is_empty()
                 && resuming.is_disjoint(&last.resuming),
         };
-        *last = Sample { condition, resuming };
+        *last = Sample { condition, cpu, resuming };
         drop(last);
         if self.lease().is_live() {
             self.advertise();

@@ -19,6 +19,8 @@ use super::superseded::Exposure;
 use crate::admission::CommitQueue;
 use crate::calls::{Detail, Report, Transition};
 use crate::event_log::EventLog;
+use crate::tuning::background::RUNS_IN_DEMAND;
+use crate::tuning::reconcile::RETURN_WITHIN;
 use crate::uploads::SaveProgress;
 
 /// One move's copying. The owner goes on with it for as long as this is kept, and is not done.
@@ -60,6 +62,8 @@ pub(super) struct Status {
     pub claimant: Option<IncarnationId>,
     /// Whether its last event of the two was a wake, and not a sleep.
     pub is_announced_awake: bool,
+    /// How many runs of its guest have ended here with only short sleeps between, and when the last did.
+    pub recent_runs: (u8, Instant),
 }
 
 /// Where an actor publishes its [`Status`], with the other things that it shares.
@@ -164,6 +168,24 @@ impl Status {
     /// Whether a move would disturb it: it is awake, or is paused with its connections.
     pub fn is_in_use(&self) -> bool {
         self.is_awake() || self.holds_connections
+    }
+
+    /// Notes that a run of its guest has ended.
+    pub fn note_run(&mut self, began: Instant, now: Instant) {
+        let (runs, last) = self.recent_runs;
+        let earlier = if began - last < RETURN_WITHIN { runs } else { 0 };
+        self.recent_runs = (earlier.saturating_add(1), now);
+    }
+
+    /// Notes that it was in demand on the host that it has come from.
+    pub fn note_demand(&mut self, now: Instant) {
+        self.recent_runs = (RUNS_IN_DEMAND, now);
+    }
+
+    /// Whether it has lately been woken more often than its host takes to restart.
+    pub fn is_in_demand(&self, now: Instant) -> bool {
+        let (runs, last) = self.recent_runs;
+        runs >= RUNS_IN_DEMAND && now - last < RETURN_WITHIN && self.suspended_in.is_none()
     }
 
     /// Whether the machine is asleep or paused.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
@@ -15,10 +14,12 @@ use tokio_util::task::TaskTracker;
 
 use super::awake_caps::AwakeCaps;
 use super::dormant::Dormant;
-use super::gauges::Gauges;
+use super::exit_plan::ExitPlan;
 use super::mailbox::{self, Mailbox};
 use super::message::Message;
+use super::moves::Moves;
 use super::restore_checks::Checks;
+use super::sample::Sample;
 use super::services::Services;
 use super::status::{Status, StatusBoard};
 use super::superseded::Shelf;
@@ -50,7 +51,8 @@ pub(crate) struct Machines {
     pub(super) unanswered: TaskTracker,
     pub(super) checks: Checks,
     pub shelf: Shelf,
-    pub gauges: Gauges,
+    pub moves: Moves,
+    pub(super) sample: Mutex<Sample>,
     pub(super) awake_caps: AwakeCaps,
     pub(super) slots: u32,
     pub(super) drivers: Drivers,
@@ -59,8 +61,6 @@ pub(crate) struct Machines {
     given_up: Mutex<Option<IncarnationId>>,
     pub(super) guest_memory: GuestMemory,
     commits: HostCommits,
-    /// When this host's moves began to wait for their takers to fetch ahead.
-    pub(super) fetching_ahead_since: Mutex<Option<Instant>>,
     /// Each move of a running machine holds a token, from when its memory is copied ahead.
     pub(super) movers: TaskTracker,
 }
@@ -91,8 +91,9 @@ pub(super) struct Inner {
     resigning: bool,
     pub phase: HostPhase,
     is_restarting: bool,
-    /// When this drain began to wait for the requests in its guests.
-    waiting_since: Option<Instant>,
+    /// When this drain or this exit began.
+    pub vacating_since: Option<Instant>,
+    pub exit_plan: Option<ExitPlan>,
     /// How many machines with unsaved state other hosts have taken since this one began to leave.
     taken_while_leaving: usize,
     /// How many machines have gone back since then, because a commit failed for good.
@@ -173,13 +174,13 @@ impl Machines {
             awake_caps: AwakeCaps::new(),
             checks: Checks::default(),
             shelf: Shelf::default(),
-            gauges: Gauges::default(),
+            moves: Moves::default(),
+            sample: Mutex::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),
             inner: Mutex::default(),
             given_up: Mutex::default(),
             commits: HostCommits::default(),
-            fetching_ahead_since: Mutex::default(),
             movers: TaskTracker::new(),
             guest_memory: GuestMemory::new(host.parts.env.clone(), host.config.paused_bytes),
             host,
@@ -255,7 +256,7 @@ impl Machines {
             },
             drivers: self.drivers,
             platform: self.host.parts.driver.platform(),
-            condition: Some(self.gauges.condition(has_machines_to_give)),
+            condition: Some(self.condition(has_machines_to_give)),
         }
     }
 
@@ -315,8 +316,12 @@ impl Machines {
     pub fn set_draining(&self, draining: bool) {
         let mut inner = self.inner.lock();
         match (inner.phase, draining) {
-            (HostPhase::Serving, true) => inner.phase = HostPhase::Draining,
-            (HostPhase::Draining, false) => (inner.phase, inner.waiting_since) = Default::default(),
+            (HostPhase::Serving, true) => {
+                (inner.phase, inner.vacating_since) = (HostPhase::Draining, Some(self.env.now()));
+            }
+            (HostPhase::Draining, false) => {
+                (inner.phase, inner.vacating_since) = Default::default()
+            }
             _ => {}
         }
     }
@@ -324,22 +329,8 @@ impl Machines {
     pub fn begin_leaving(&self) {
         let mut inner = self.inner.lock();
         if inner.phase < HostPhase::Leaving {
-            (inner.phase, inner.waiting_since) = (HostPhase::Leaving, Some(self.env.now()));
+            (inner.phase, inner.vacating_since) = (HostPhase::Leaving, Some(self.env.now()));
         }
-    }
-
-    /// Notes that a move has waited in vain for requests. Only a drain's time runs out: nobody is
-    /// waiting for the balancer.
-    pub(super) fn note_waiting_for_requests(&self, since: Instant) {
-        let mut inner = self.inner.lock();
-        if inner.phase >= HostPhase::Draining {
-            inner.waiting_since.get_or_insert(since);
-        }
-    }
-
-    /// For how long this host's drain has been waiting for requests.
-    pub(super) fn waited_for_requests(&self) -> Duration {
-        self.inner.lock().waiting_since.map_or(Duration::ZERO, |since| self.env.now() - since)
     }
 
     /// Says whether requests for the machines that this host releases should wait for its next binary.

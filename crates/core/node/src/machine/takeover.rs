@@ -50,7 +50,7 @@ impl ActorContext {
         mut deadline: Instant,
     ) -> Result<Option<Epoch>, RouteError> {
         self.take_slot(true)?;
-        let _moving = self.machines.gauges.moves.token();
+        let _moving = self.machines.moves.under_way.token();
         let (env, began) = (&self.machines.env, self.machines.env.now());
         let report = loop {
             let call = Call::command(&self.name, Command::Release { even_if_awake });
@@ -232,6 +232,7 @@ impl ActorContext {
             saved,
             held: Vec::new(),
             unseen_since: None,
+            heir: None,
             ..machine.clone()
         });
         superseded::stop_awaiting(&mut taken, now_unix_ms);

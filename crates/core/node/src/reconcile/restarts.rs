@@ -21,13 +21,13 @@ use crate::machine::Preconditions;
 use crate::rate_limit::{RateLimit, give_way};
 use crate::tuning::reconcile::{
     FLEET_LEASE_READS_PER_ROUND, FLEET_RESCUES_PER_S, LEASE_READ_TIMEOUT, LEASE_READS_AT_ONCE,
-    LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DELAY, RETURN_WITHIN, TAKE_BACKS_PER_S,
+    LOOKUPS_AT_ONCE, POLL_INTERVAL, RESCUE_DELAY, RETURN_WITHIN,
 };
 
 /// Claims the machines that earlier processes of this host have left. Each is tried once, and what
 /// fails is rescued like any other orphan.
 pub(super) async fn take_back(local: Arc<LocalIncarnation>) {
-    let mut moving = Some(local.machines.gauges.moves.token());
+    let mut moving = Some(local.machines.moves.under_way.token());
     while !local.gossip().is_caught_up() {
         local.env.sleep(SHORT_PAUSE).await;
     }
@@ -37,10 +37,10 @@ pub(super) async fn take_back(local: Arc<LocalIncarnation>) {
         let mut rows = left_by_predecessors(&local);
         rows.retain(|row| local.lease.is_live() && tried.insert(row.name().clone()));
         let token =
-            moving.take().or_else(|| rows.first().map(|_| local.machines.gauges.moves.token()));
+            moving.take().or_else(|| rows.first().map(|_| local.machines.moves.under_way.token()));
         let in_fleet = local.gossip().unowned().max(rows.len()).max(1);
         let share_per_s = FLEET_RESCUES_PER_S.end() * rows.len() / in_fleet;
-        let limit = RateLimit::new(share_per_s.clamp(1, TAKE_BACKS_PER_S) as u32, 1);
+        let limit = RateLimit::new(share_per_s.max(1) as u32, 1);
         limit.for_each(&local.env, rows, LOOKUPS_AT_ONCE / 2, |row| claim(&local, row)).await;
         drop(token);
         local.env.sleep_coarsely(POLL_INTERVAL).await;

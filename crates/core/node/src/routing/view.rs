@@ -130,9 +130,8 @@ impl View for HostView<'_> {
     }
 
     fn taker(&self, name: &Name, declined: &[IncarnationId]) -> Option<Incarnation> {
-        self.0
-            .ranking()
-            .takers(name)
+        let ranking = self.0.ranking();
+        (ranking.heir(name).into_iter().chain(ranking.takers(name)))
             .map(|member| member.incarnation)
             .find(|host| !declined.contains(&host.id))
     }

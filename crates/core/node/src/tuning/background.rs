@@ -24,15 +24,19 @@ pub const SHARE_ROUND_PER_SHARE: Duration = Duration::from_millis(400);
 /// each takes two listings in turn to release.
 pub const SHARES_AT_ONCE: usize = 8;
 
-// Draining.
+// Moving.
 
-/// How many machines a draining host hands over each second, and at once.
-pub const DRAIN_PER_S: u32 = 150;
-pub const DRAIN_AT_ONCE: usize = 64;
+/// How many machines a host offers or releases at once. This bounds its calls: takers set the pace.
+pub const OFFERS_AT_ONCE: usize = 64;
+/// How long a taker keeps a place at each step: for the machine to come, to be asked for and to start.
+pub const KEEP_PLACE_FOR: Duration = Duration::from_secs(2);
+/// A sleeping machine is expected to wake soon if it has just run so many times in close succession.
+pub const RUNS_IN_DEMAND: u8 = 2;
 
 // Leaving.
 
-/// How long a host that is leaving looks for takers, before it releases the rest without one.
+/// How long a move waits for its taker to be ready. A host that is leaving then releases the rest of
+/// its sleeping machines without one.
 pub const HAND_OVER_FOR: Duration = Duration::from_secs(30);
 /// Running machines are offered for longer, but only for this long in all if the host is signalled
 /// again. By then the requests that it had when it began to leave have had their time.
@@ -63,11 +67,13 @@ pub const ANNOUNCE_FOR: Duration = Duration::from_millis(100);
 
 // Balancing.
 
-/// How many machines the whole fleet moves each second, and one host at once.
+/// How many machines the whole fleet moves each second.
 pub const FLEET_MOVES_PER_S: usize = 40;
-pub const MOVES_AT_ONCE: usize = 8;
 /// In a large fleet a round is longer: as long as a host's share of the rate takes for one move.
 pub const SHORTEST_BALANCE_ROUND: Duration = Duration::from_secs(3);
+/// A host's pressure on its CPU must be so many percent above another's, and twice that in all, for
+/// machines to go to the other because of it.
+pub const PRESSURE_GAP: u8 = 4 * PRESSURE_STEP;
 /// How long a new host waits to be given sleeping machines. At the upper bound it is given running
 /// ones too, if it still has less than [`STARVED_BELOW`] of its share.
 pub const SETTLE_FOR: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(60);
@@ -85,11 +91,6 @@ pub const MIN_BORROWED_BYTES: u64 = 8 << 20;
 /// running by then, so the bucket is read if the last host is slow.
 pub const BORROW_AFTER_MOVE_FOR: Duration = Duration::from_secs(3600);
 pub const LEND_TO_RUNNING_WITHIN: Duration = Duration::from_secs(1);
-/// How long a host's moves wait for their takers to borrow, all together, and how soon they may do so again.
-pub const FETCH_AHEAD_FOR: Duration = Duration::from_secs(20);
-pub const FETCH_AHEAD_AGAIN_AFTER: Duration = Duration::from_secs(60);
-
-const _: () = assert!(roost_types::tuning::is_shorter(FETCH_AHEAD_FOR, HAND_OVER_FOR));
 
 // A host that lags.
 

@@ -107,8 +107,6 @@ pub const RESCUE_ROUND_PER_PAUSE: u32 = 10;
 
 /// How long the machines that a host released as it exited wait for it, unless they are asked for.
 pub const RETURN_WITHIN: Duration = PROMISED_WAIT;
-/// How many of them it takes back in a second, within [`FLEET_RESCUES_PER_S`].
-pub const TAKE_BACKS_PER_S: usize = 150;
 /// How many leases a fleet that is starting reads in a round, to learn which hosts it had.
 pub const FLEET_LEASE_READS_PER_ROUND: usize = 400;
 

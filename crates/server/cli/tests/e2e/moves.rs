@@ -2,9 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::RwLock;
 
 use crate::harness::*;
@@ -266,4 +269,50 @@ async fn a_busy_machine_with_much_memory_moves_only_once_its_next_host_has_that(
         }
     };
     tokio::time::timeout(TEST_TIMEOUT, read_all).await.expect("it has to wait for the bucket");
+}
+
+#[tokio::test]
+async fn the_guides_script_restarts_each_host_once_the_one_before_is_back() {
+    const GUIDE: &str = include_str!("../../../../../docs/guide/upgrading.md");
+    let script = GUIDE.split_once("#!/bin/sh\n").unwrap().1.split_once("```").unwrap().0;
+    let lab = Lab::start(3).await;
+    populate(&lab, 20).await;
+    // In place of `ssh`, the script asks this test to restart the host.
+    let script = format!("ssh() {{ echo \"$1\"; read -r done; }}\n{script}");
+    let (cli, programs) = (lab.cli(""), Path::new(ROOST).parent().unwrap());
+    let mut shell = tokio::process::Command::new("sh");
+    shell
+        .args(["-c", &script])
+        .envs(cli.as_std().get_envs().filter_map(|(name, it)| Some((name, it?))));
+    shell.env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()));
+    let mut shell =
+        shell.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut asked = BufReader::new(shell.stdout.take().unwrap()).lines();
+    let mut restarted = Vec::new();
+    while let Some(name) = asked.next_line().await.unwrap() {
+        if let Some(&last) = restarted.last() {
+            lab.client(last).hosts().await.expect("it is ready");
+        }
+        let host = lab.index_of(&name).unwrap();
+        assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
+        lab.spawn(host).unwrap();
+        restarted.push(host);
+        shell.stdin.as_mut().unwrap().write_all(b"\n").await.unwrap();
+    }
+    assert!(shell.wait().await.unwrap().success());
+    assert_eq!(restarted, [0, 1, 2]);
+    check_all(&lab.client(0), 20).await;
+}
+
+#[tokio::test]
+async fn a_deadline_ends_an_exit_that_would_linger_for_an_hour_or_wait_for_the_bucket() {
+    let lab = Lab::with_flags(2, &["--exit-within-s=20", "--linger-s=3600"]).await;
+    populate(&lab, 6).await;
+    let began = Instant::now();
+    assert!(lab.terminate(0, TEST_TIMEOUT).await.expect("it has exited").success());
+    assert!(began.elapsed() > Duration::from_secs(10), "it did not linger");
+    check_all(&lab.client(1), 6).await;
+
+    lab.tap.set(Mode::Away);
+    assert_eq!(lab.terminate(1, TEST_TIMEOUT).await.expect("it has exited").code(), Some(1));
 }

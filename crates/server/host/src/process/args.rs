@@ -127,6 +127,15 @@ pub struct Args {
     #[arg(long, env = "ROOST_LINGER_S", value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=crate::tuning::MAX_LINGER.as_secs()))]
     pub(crate) linger_s: u64,
+    /// Exit at most this many seconds after SIGTERM, from 5 to 86400. Give it a little less than your
+    /// supervisor waits. Requests are cut off halfway, and guests that have not paused by three quarters
+    /// lose their memory [default: no limit]
+    // No limit by default. It lets a host save what it can before a supervisor kills it; there is no gain in
+    // speed to measure. It is off because without it a host never gives up a guest's memory. Set it wherever
+    // a host is killed after a time, as in Kubernetes or on a spot instance. See journal/decisions/paced-moves.md.
+    #[arg(long, env = "ROOST_EXIT_WITHIN_S", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u64).range(5..=86_400))]
+    pub(crate) exit_within_s: Option<u64>,
     /// The newest format to read or write. While one host has this, the fleet's format stays at or
     /// below it, so that an upgrade can still be rolled back
     // By default it holds nothing back. Setting it gains the choice to roll an upgrade back, which

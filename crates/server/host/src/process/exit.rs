@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
 use roost_listener::Closing;
-use roost_node::{FINISH_REQUESTS_FOR, Node, SAME_SIGNAL_WITHIN, Unsaved};
+use roost_node::{ExitPlan, FINISH_REQUESTS_FOR, Node, SAME_SIGNAL_WITHIN, Unsaved};
 use roost_qemu::{ORPHAN_GRACE, Policy};
+use roost_types::tuning::PROMISED_WAIT;
 use roost_types::{Env, Instant};
 
+use super::args::Args;
 use super::in_place::Binary;
 use super::signals::Signals;
 use crate::api::Api;
@@ -22,7 +24,7 @@ pub struct Exit<'a> {
     pub dispatcher: &'a Dispatcher,
     pub policy: Arc<Policy>,
     pub signals: Signals,
-    pub linger: Duration,
+    pub args: &'a Args,
     /// Has the listener take no more requests.
     pub closing: Closing,
     /// Completes once it has answered those that it had.
@@ -34,22 +36,51 @@ impl Exit<'_> {
     pub async fn leave(mut self) -> Result<(), Unsaved> {
         tracing::info!("handing over every machine");
         let (env, began) = (&self.dispatcher.env, self.dispatcher.env.now());
+        let plan = self.plan();
         let outcome = self.give_up_machines().await;
-        tokio::join!(self.node.write_last_usage(), env.sleep(EXIT_GRACE));
-        let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
-        let _ = env.timeout_at(began + self.linger, signalled).await;
-        let due = env.now().min(began + self.linger);
-        self.stop_serving(due).await;
-        tokio::select! {
-            () = let_guests_uploads_finish(env, &self.policy, due + FINISH_REQUESTS_FOR) => {}
-            () = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN) => {}
-        }
-        self.node.finish_deliveries().await;
-        self.node.end_lease().await;
-        // Peers send calls here until they hear of that.
-        env.sleep(EXIT_GRACE).await;
+        let node = self.node;
+        until(env, plan.map(|it| it.saved_by), self.see_clients_off(began, plan)).await;
+        let ending = async {
+            node.end_lease().await;
+            // Peers send calls here until they hear of that.
+            env.sleep(EXIT_GRACE).await;
+        };
+        until(env, plan.map(|it| it.gone_by), ending).await;
         tracing::info!("stopped");
         outcome
+    }
+
+    /// Starts the clock of `--exit-within-s`, unless an earlier signal has.
+    fn plan(&self) -> Option<ExitPlan> {
+        self.args.exit_within_s.map(|it| self.node.plan_exit(Duration::from_secs(it)))
+    }
+
+    fn linger(&self) -> Duration {
+        Duration::from_secs(self.args.linger_s)
+    }
+
+    /// Lingers, and then lets clients' requests, guests' uploads and webhooks' deliveries finish.
+    async fn see_clients_off(&mut self, began: Instant, plan: Option<ExitPlan>) {
+        let (env, node) = (&self.dispatcher.env, self.node);
+        tokio::join!(node.write_last_usage(), env.sleep(EXIT_GRACE));
+        let clients = async {
+            let lingers_until = began + self.linger();
+            let signalled = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN);
+            let _ = env.timeout_at(lingers_until, signalled).await;
+            let due = env.now().min(lingers_until);
+            // A deadline takes the place of the time that requests usually have.
+            self.stop_serving(plan.map_or(due, |it| it.saved_by)).await;
+            tokio::select! {
+                () = let_guests_uploads_finish(env, &self.policy, due + FINISH_REQUESTS_FOR) => {}
+                () = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN) => {}
+            }
+        };
+        // Events that have not been posted are left in the bucket, which takes a moment.
+        until(env, plan.map(|it| it.saved_by - (it.gone_by - it.saved_by)), clients).await;
+        match plan.is_some_and(|it| it.saved_by < env.now() + PROMISED_WAIT) {
+            true => node.hand_deliveries_over().await,
+            false => node.finish_deliveries().await,
+        }
     }
 
     /// The clients go first, so that the machines are without an owner only for a moment. Gives the
@@ -58,7 +89,7 @@ impl Exit<'_> {
         tracing::info!("restarting in place");
         let (env, node, api) = (&self.dispatcher.env, self.node, self.api);
         // As in an exit, busy clients are told to go before a close could cross with their requests.
-        let due = env.now() + self.linger.max(EXIT_GRACE);
+        let due = env.now() + self.linger().max(EXIT_GRACE);
         let ready = async {
             env.sleep_until(due).await;
             api.end_of_following.cancel();
@@ -96,6 +127,7 @@ impl Exit<'_> {
                 outcome = &mut leaving => return outcome,
                 () = self.signals.next() => {}
             }
+            self.plan();
             if self.signals.count > 1 {
                 self.node.stop_waiting_for_guests();
             }
@@ -106,12 +138,20 @@ impl Exit<'_> {
     async fn stop_serving(&self, mut due: Instant) {
         // A balancer would take a closed port for a lost host, and cut its clients' requests. Where none
         // checks the host, a refused connection is what sends a client to another.
-        if !self.linger.is_zero() {
+        if !self.linger().is_zero() {
             let_finish(self.dispatcher, self.closing.finish_connections(), due).await;
             due = self.dispatcher.env.now();
         }
         self.closing.close_port();
         let_finish(self.dispatcher, self.serving.clone(), due).await;
+    }
+}
+
+/// Does as much of `work` as there is time for.
+async fn until(env: &Env, deadline: Option<Instant>, work: impl Future<Output = ()>) {
+    match deadline {
+        Some(deadline) => drop(env.timeout_at(deadline, work).await),
+        None => work.await,
     }
 }
 

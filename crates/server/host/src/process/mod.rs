@@ -194,8 +194,8 @@ async fn serve(
     };
     supervisor::extend_stop_timeout(&env);
     api.leave();
-    let (linger, dispatcher, node) = (Duration::from_secs(args.linger_s), &*dispatcher, &node);
-    let exit = Exit { node, api: &api, dispatcher, policy, signals, linger, closing, serving };
+    let (args, dispatcher, node) = (&args, &*dispatcher, &node);
+    let exit = Exit { node, api: &api, dispatcher, policy, signals, args, closing, serving };
     let Some(binary) = upgrade else { return Ok(exit.leave().await.map(|()| None)?) };
     Ok(exit.prepare_for(binary).await?)
 }

@@ -64,6 +64,7 @@ pub enum Edit {
     },
     Release {
         unseen_since: Option<Epoch>,
+        heir: Option<roost_types::IncarnationId>,
     },
     Delete,
 }

@@ -426,11 +426,12 @@ impl WriterTask {
         let last = self.status.update(|it| it.record.take());
         self.tenure.end();
         let resigned = match *edit {
-            Edit::Release { unseen_since } => {
+            Edit::Release { unseen_since, heir } => {
                 let released = Machine {
                     owner: None,
                     held: Vec::new(),
                     unseen_since,
+                    heir,
                     ..self.machine().clone()
                 };
                 self.writer.resign(State::Machine(released.into()), Class::Waiting).await

@@ -319,6 +319,7 @@ impl Owner<'_> {
     }
 
     pub(super) async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
+        let by = self.context.machines.in_time_for_exit(by);
         match self.sleep(SaveFor::Move, by).await {
             Ok(()) => {}
             Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
@@ -337,7 +338,8 @@ impl Owner<'_> {
         }
         self.stop_answering(Next::Release).await;
         let unseen_since = self.context.exposure.hand_on();
-        let released = self.log_writer.commit(Edit::Release { unseen_since }).await;
+        let heir = self.context.machines.moves.heir_of(&self.context.name);
+        let released = self.log_writer.commit(Edit::Release { unseen_since, heir }).await;
         let released = released.map(|report| Report { detail, ..report });
         while stays_awake
             && let Some((_, _, reply)) = self.next_to_join(Phase::Ended(Next::Release))

@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use super::Owner;
 use super::capture::{Save, Uncaptured};
+use super::{Guest, Owner};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{FINISH_ATTEMPT_FOR, FINISH_REQUESTS_FOR, HOLD_FOR_MOVE};
 
@@ -22,7 +22,8 @@ impl Owner<'_> {
         if !can_wait || save.is_hung {
             return Ok(Duration::ZERO);
         }
-        let (env, waited) = (&machines.env, machines.waited_for_requests());
+        let since = if let Guest::Running(run) = &self.guest { run.leaving_since } else { None };
+        let (env, waited) = (&machines.env, machines.waited_for_requests(since));
         let (gate, began) = (&save.gate, env.now());
         let share = waited.div_duration_f64(FINISH_REQUESTS_FOR).min(1.0);
         let hold = HOLD_FOR_MOVE.start + (HOLD_FOR_MOVE.end - HOLD_FOR_MOVE.start).mul_f64(share);
@@ -33,15 +34,21 @@ impl Owner<'_> {
             env.timeout(hold, gate.close_for_move(waited)).await.ok()?;
             Some(env.now() - closed)
         };
+        let finished = async {
+            tokio::select! {
+                biased;
+                held = finished => held,
+                () = machines.until_exit_stage(|it| it.requests_by) => Some(Duration::ZERO),
+            }
+        };
         let phase = Phase::Saving(save.purpose, SaveStep::FinishingRequests);
         let held = self.step(phase, finished).await;
         status.update(|it| it.put_off_until = matches!(held, Ok(None)).then(|| env.now()));
         let Some(held) = held? else {
-            machines.note_waiting_for_requests(began);
             return Err(Uncaptured::Refused(self.not_saved("it has requests to finish")));
         };
         if env.now() - began > FINISH_ATTEMPT_FOR {
-            save.by = save.by + (env.now() - began);
+            save.by = machines.in_time_for_exit(save.by + (env.now() - began));
             status.update(|it| it.has_awaited_requests = true);
         }
         Ok(held)

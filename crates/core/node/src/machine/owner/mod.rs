@@ -383,6 +383,9 @@ fn transition(context: &ActorContext, next: Phase, guest: &Guest) {
             Phase::Ended(_) => status.is_epoch_ending = true,
             _ => (status.has_staged, status.has_awaited_requests) = (false, false),
         }
+        if let (Some(last), None) = (&status.gate, gate) {
+            status.note_run(last.opened, context.machines.env.now());
+        }
         status.suspended_in.take_if(|_| next == Phase::Running);
         (status.phase, status.gate, status.is_frozen) = (next, gate.cloned(), is_frozen);
         status.holds_connections = matches!(guest, Guest::Paused { holding: Some(_), .. });

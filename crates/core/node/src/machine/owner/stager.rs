@@ -52,7 +52,10 @@ impl Stager {
         };
         let round = match goal {
             Goal::Pause(_) | Goal::Memory(_) if fits => return Ok(None),
-            Goal::Link { .. } if fits && memory.unsaved_weight() < most => return Ok(None),
+            // A full round can weigh a little less than `most`, if some of its pages are patches.
+            Goal::Link { .. } if memory.unsaved_weight() < if fits { most } else { most / 2 } => {
+                return Ok(None);
+            }
             Goal::Pause(_) => memory.freeze().step(most),
             Goal::Memory(_) => memory.freeze(),
             Goal::Link { step, .. } => {

@@ -1,0 +1,124 @@
+//! The taker's part in preparing a move.
+//!
+//! A move costs its taker a restore, and a guest that resumes without its pages or without a core keeps
+//! its requests waiting. So the machine runs on where it is until the taker has a place for that work, and
+//! has borrowed its pages. The taker keeps the place until the guest has started, and so sets the pace.
+//!
+//! All of this only fills a cache and keeps time. It needs no right to the machine, and may fail.
+
+use std::sync::Arc;
+
+use roost_store::Class;
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
+use roost_types::{Drivers, Instant, LogName, Name, Row};
+
+use super::moves::Expected;
+use super::table::Machines;
+use crate::calls::{Answer, Call};
+use crate::tuning::background::{KEEP_PLACE_FOR, MIN_BORROWED_BYTES};
+
+#[roost_types::boxed]
+impl Machines {
+    /// Whether a restore of this host's machine costs enough to be prepared for.
+    pub fn is_costly_to_move(&self, name: &Name) -> bool {
+        self.record(name).as_ref().and_then(|it| it.machine()).is_some_and(|it| {
+            it.settings.needs() != Drivers::NONE
+                || it.saved.latest_memory().live_bytes() >= MIN_BORROWED_BYTES
+        })
+    }
+
+    /// Whether the machine runs, or will probably be asked for within seconds.
+    pub fn is_in_demand(&self, name: &Name) -> bool {
+        self.status(name).is_some_and(|it| it.gate.is_some() || it.is_in_demand(self.env.now()))
+    }
+
+    /// The call that has a taker prepare for this host's machine, if that is of use. It is not for one
+    /// that has slept for so long that it is dormant.
+    pub fn call_to_prepare(&self, name: &Name) -> Option<Call> {
+        let call = || Call::Borrow { name: name.clone(), wants_all: self.is_in_demand(name) };
+        (self.dormant(name).is_none() && self.is_costly_to_move(name)).then(call)
+    }
+
+    /// Answers that call once this host is ready for the machine. A call that runs out of time is made
+    /// again, and the machine keeps its turn.
+    pub async fn prepare_for(
+        self: &Arc<Self>,
+        name: &Name,
+        is_in_demand: bool,
+        deadline: Instant,
+    ) -> Answer {
+        let (expected, _call) = {
+            let mut all = self.moves.expected.lock();
+            let expected = all.entry(name.clone()).or_insert_with(|| {
+                let expected = Arc::<Expected>::default();
+                self.env.spawn(self.clone().expect(name.clone(), is_in_demand, expected.clone()));
+                expected
+            });
+            (expected.clone(), expected.calls.token())
+        };
+        let ready = self.env.timeout_at(deadline, expected.is_ready.cancelled()).await;
+        ready.map_or(Answer::Working, |()| Answer::Done)
+    }
+
+    /// Waits for a place, borrows the machine's pages, and keeps the place until its guest has started.
+    async fn expect(self: Arc<Self>, name: Name, is_in_demand: bool, expected: Arc<Expected>) {
+        let (env, _token) = (&self.env, self.moves.under_way.token());
+        let row = self.gossip().get(&LogName::machine(&name));
+        let needs =
+            row.as_ref().and_then(Row::machine).map_or(Drivers::NONE, |it| it.settings.needs());
+        let prepared = async {
+            let place = self.host.cpu.admit_move(needs).await;
+            self.borrow(&name, is_in_demand).await;
+            place
+        };
+        // Its owner has stopped asking, and has either given up or handed it over unprepared.
+        let unwanted = async {
+            let mut wanted_at = env.now();
+            while env.now() < wanted_at + KEEP_PLACE_FOR && !self.has_state_of(&name) {
+                env.sleep(KEEP_PLACE_FOR / 4).await;
+                wanted_at = if expected.calls.is_empty() { wanted_at } else { env.now() };
+            }
+        };
+        let place = tokio::select! {
+            biased;
+            place = prepared => Some(place),
+            () = unwanted => None,
+        };
+        expected.is_ready.cancel();
+        if place.is_some() && is_in_demand {
+            self.until_started(&name).await;
+        }
+        self.moves.expected.lock().remove(&name);
+    }
+
+    /// Waits for the machine to come, to be woken and to answer, unless one of those takes long.
+    async fn until_started(&self, name: &Name) {
+        if self.soon(|| self.has_state_of(name)).await {
+            self.board(name).inspect(|it| it.update(|it| it.note_demand(self.env.now())));
+            self.soon(|| self.is_starting(name) || self.is_running(name)).await;
+            self.soon(|| !self.is_starting(name)).await;
+            let gate = || self.status(name).and_then(|it| it.gate);
+            self.soon(|| !self.is_starting(name) && gate().is_none_or(|it| !it.is_in_use())).await;
+        }
+    }
+
+    async fn soon(&self, holds: impl Fn() -> bool + Send + Sync) -> bool {
+        let give_up_at = self.env.now() + KEEP_PLACE_FOR;
+        while !holds() && self.env.now() < give_up_at {
+            self.env.sleep(SHORT_PAUSE).await;
+        }
+        holds()
+    }
+
+    /// Borrows the working set of another host's machine from that host, or all its memory.
+    async fn borrow(&self, name: &Name, wants_all: bool) -> Option<()> {
+        let tail = self.fence.log(LogName::machine(name)).tail(Class::Background).await.ok()??;
+        let machine = tail.record.machine()?;
+        let (homes, saved) = (&self.host.homes, &machine.saved);
+        let lender = homes.lenders.of(machine.owner.as_ref()?, REQUEST_DEADLINE);
+        let (chunks, lender) = (homes.chunks_for(name), &*lender);
+        chunks.borrow(&saved.devices, lender, false).await?;
+        chunks.borrow(&saved.disk, lender, false).await?;
+        chunks.borrow(saved.latest_memory(), lender, wants_all).await
+    }
+}
