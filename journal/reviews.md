@@ -1452,3 +1452,35 @@ These were read separately. Nothing was built or run.
 | K29 | `idempotency` makes no exception for tokens. A token's value could be derived from the key, or the key be refused. |
 | LM22, LM30 | Parts need no feature: dropping a guest's cookie for the whole domain, and sharing out the budget for unknown names. A page's script could still set such a cookie. |
 | LB1, LM27 and the other new features | Agreed. |
+
+## The tests that changed after `2f1ae9bf`
+
+These were read separately, and not run.
+
+| Change | Verdict |
+| --- | --- |
+| `cuts/ends.py`: the test's server waits until its kernel has sent its trailers | As strict. The table and its rule are the same, and a server that drops its own end has not finished its answer. |
+| `python_network.py` is five classes, each with its own wait | As strict. Every case and expectation is there, and the test names all five. |
+| The oracle expects a fork that its set reported as `interrupted` | The old rule was wrong, but the new one is **wider than it need be.** The whole call stays open for ever, so it explains any number of that parent's forks, also one that it reported as refused. It should explain only those in doubt. |
+| The oracle's ride-out for each lease | As strict where the flag is given, or there are no zones. Otherwise **weaker:** it believes the lease's own record, and not the zones of its witnesses. A host that chose the wrong one would pass on every seed. Only three tests in `zones.rs` would catch that. |
+| The oracle's excuse for files that are only in memory | Stricter. It ends at the guest's first sync or answer, and a file from before a sleep keeps its age. |
+| A measured run looks further back for a cause | As strict. The cause must pass the same test. |
+| P1860's outage has `--ride-out-s 6` | As strict. That is the old workload, and a new test has the default. |
+| The four tests that demanded P1580, and those of P1223 and P1861 | As strict or stricter. They lost `should_panic`, and kept their limits and workloads. |
+| P1862's test | Stricter: 1.2 times the usual p99, in place of 1 s. |
+| P851's test of half-busy survivors | **Weaker.** It demanded 10 s, and now demands 20 s, while the runs take 7 to 16 s. A lost zone has the known bug's test instead, so no test demands `failover` for one lost host there. |
+| A write is not hedged after a refusal | Narrower. The refusal was a read's, and is now a write's, since the two are backed off apart. Nothing tests a write after a refused read. |
+| Service is back soon after an outage | Stricter. The new calls now go to the folder that was refused, within the same limits. |
+| The stampede in the store, and hosts that rest | Stricter. They keep the old case, and add others. |
+| A 409 is no longer a `SlowDown` in the simulator | **Weaker.** The seeds' `Busy` stood for both, and no seed now gives a 409. One scripted test does, for one volume's log. |
+| A guest that never syncs, in `cached_files.rs` | It asserted L1893. Its replacement demands more of the disk, but no longer says whether the machine boots. |
+| Two tests in `flushing.rs` keep files in the cache | As strict. They need that for their trigger, and a new test has the other case. |
+| The tests of the guests' queue | As strict. The limits are the same. |
+| The tests of starts and rescues became the scheduler's | Mostly as strict. None now demands that probes and Linux guests share one capacity in order. The pace of held calls went with its code. |
+| Init is held at a thaw only if its clock moves by 2 s | As strict. The sleep is 4 s longer, so that it does. |
+| Two imports keep their project and its token | Stricter. |
+| The outside check's evidence, the order of failures' text, and `scripts/bench --hurry` | No verdict changes. |
+
+Of the promises, `failover` is narrower for a zoned fleet that loses a host with all its witnesses, as was decided. `disk-flushed` and `flush-minute` are stronger.
+The exception to `ride-out` for a late flush moved to the assumptions. `51536816` did not state it, and it has no known issue. `--exit-within-s` can cost a machine its memory, and cuts requests
+before 45 s, which only the guide says. Nine of the guarantees left out a condition of their promises, and now have it.
