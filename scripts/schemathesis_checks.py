@@ -86,6 +86,13 @@ def a_fork_is_unprocessable_only_if_a_count_is_out_of_place_or_a_volume_missing(
         assert (count and (name or volume)) or lacks_volume, f"422 for {case.body}"
 
 
+@schemathesis.check
+def a_call_on_a_guest_is_unprocessable_only_for_the_reasons_in_the_document(ctx, response, case):
+    if re.search(r"/(exec|processes|files)\b", case.operation.path) and response.status_code == 422:
+        reasons = "is a probe|either `argv` or `script`|stdin is not Base64|the name of what to delete"
+        assert re.search(reasons, response.text), f"422 for {case.body}"
+
+
 @schemathesis.hook
 def before_call(ctx, case, kwargs):
     """A few calls for hundreds of forks would fill the fleet, which would then rightly refuse machines."""

@@ -111,6 +111,9 @@ tagged! {
         /// uploaded in steps, and of one that a checkpoint or a fork is waiting to take. Nobody else
         /// has a use for them, so they go with the owner.
         required held: Vec<PackId>,
+        /// The first and the last of a run of epochs between which nothing was lost. It says nothing of a later
+        /// epoch, so whatever begins one without extending this counts as going back.
+        ignorable unbroken: Option<(Epoch, Epoch)>,
         /// Set when it loses its guest or its host, until its clients can have learnt of that.
         ignorable went_back: Option<WentBack>,
         /// If it has a schedule, the date up to which that has been kept. Its next owner makes up for the rest.
@@ -469,6 +472,17 @@ impl Record {
             State::Machine(machine) => Some(machine),
             _ => None,
         }
+    }
+
+    /// The earliest epoch from which its machine has come here without going back to saved state.
+    pub fn unbroken_since(&self) -> Epoch {
+        let run = self.machine().and_then(|it| it.unbroken).filter(|(_, last)| *last == self.epoch);
+        run.map_or(self.epoch, |(first, _)| first)
+    }
+
+    /// The [`Machine::unbroken`] of the next epoch, if that loses nothing.
+    pub fn unbroken_into_next(&self) -> Option<(Epoch, Epoch)> {
+        Some((self.unbroken_since(), self.epoch.next()))
     }
 
     /// The volume, if one lives here.

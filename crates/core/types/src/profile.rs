@@ -154,10 +154,20 @@ impl Profile {
         let encrypted =
             self.encrypted_environment.entries().map(|(name, it)| (name, it.text_bytes()));
         Self::validate_lengths("the environment", plain.chain(encrypted))?;
+        Self::validate_variables(self.environment.pairs())
+    }
+
+    /// Refuses an environment that is too large, or that could not be given to a command.
+    pub fn validate_environment(environment: &Pairs) -> Result<()> {
+        Self { environment: environment.into(), ..Self::default() }.validate()
+    }
+
+    /// Refuses variables that could not be given to a command.
+    pub fn validate_variables<'a>(mut all: impl Iterator<Item = (&'a str, &'a str)>) -> Result<()> {
         let is_unfit = |(name, value): &(&str, &str)| {
             name.is_empty() || name.contains(['=', '\0']) || value.contains('\0')
         };
-        match self.environment.pairs().find(is_unfit) {
+        match all.find(is_unfit) {
             Some((name, _)) => {
                 Err(Code::BadRequest.because(format!("{name:?} is not fit for an environment")))
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::egress::{Domain, Egress, Headers};
-use crate::{Code, Name, Pairs, Profile, Result, Schedule, Sketch, tagged};
+use crate::{Code, Encrypted, Name, Pairs, Profile, Result, Schedule, Sketch, tagged};
 
 /// A machine's settings. Their [`Shape`] is that of its next boot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -191,6 +191,8 @@ tagged! {
         required sleep_while_waiting: Option<bool>,
         /// Replaces only the headers of its rules. An owner that cannot read this refuses the whole change.
         required egress_headers: Option<BTreeMap<Domain, Headers>>,
+        /// Replaces all the variables that its commands get. New in format 7.
+        required environment: Option<BTreeMap<String, Encrypted>>,
     }
 }
 

@@ -196,15 +196,12 @@ impl Agent {
         let (commands, reports) = (&self.commands, &connection.reports);
         let idle = || EventMessage { event: Event::Keepalive(Empty {}) };
         Ok(match call {
-            "Start" => {
+            "Start" | "StartOnce" => {
                 let start = self.only(body).await?;
-                let events = commands.start(
-                    start,
-                    &user(headers)?,
-                    &environment(headers),
-                    connection,
-                    deadline(headers),
-                )?;
+                let (user, environment) = (user(headers)?, environment(headers));
+                let starting =
+                    commands.start_once(start, &user, &environment, connection, deadline(headers));
+                let events = starting.await?;
                 reports.begin_stream(headers, streamed(headers, events, idle))
             }
             "Connect" => {
@@ -214,13 +211,13 @@ impl Agent {
             }
             "Acknowledge" => json(&commands.acknowledge(self.unary(body).await?)?),
             "List" => {
-                self.unary::<Empty>(body).await?;
-                let (length, pieces) = commands.list(connection.window.clone());
+                let (length, pieces) =
+                    commands.list(self.unary(body).await?, connection.window.clone());
                 in_pieces(JSON_TYPE, length, pieces)
             }
             "Update" => json(&commands.resize(self.unary(body).await?)?),
             "SendSignal" => json(&commands.signal(self.unary(body).await?)?),
-            "Kill" => json(&commands.kill(self.unary(body).await?)?),
+            "Kill" => json(&commands.kill(self.unary(body).await?).await?),
             "SendInput" => json(&self.send_input(body).await?),
             "CloseStdin" => json(&commands.close_input(self.unary(body).await?).await?),
             "StreamInput" => {

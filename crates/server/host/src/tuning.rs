@@ -94,7 +94,8 @@ pub const MAX_CALL_HEADERS: usize = 100;
 pub const MAX_CHUNK_LINE_BYTES: usize = 4 << 10;
 /// The room for request bodies that are kept to be sent again. Without room, a body is streamed.
 pub const MAX_BUFFERED_BODY_BYTES: usize = 32 << 20;
-/// The room for the heads and whole bodies that peers have forwarded, in all and for each machine.
+/// The room for the heads and whole bodies that peers have forwarded, in all and for each machine. The API has as
+/// much again for the output of commands.
 pub const FORWARDED_BYTES: Quota =
     Quota { total: 256 << 20, each: 64 << 20, each_when_crowded: 1 << 20 };
 /// The room for forwarded uploads and WebSockets whose guests are behind with reading: some 300 for

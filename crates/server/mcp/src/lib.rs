@@ -5,14 +5,9 @@
 //! do no more than that token can, and each call is limited and audited like any other. They keep nothing
 //! between calls, so any host answers any message.
 
-mod client;
-mod command;
-mod excerpt;
-mod files;
 mod over_http;
 mod over_stdio;
 mod tools;
 
-pub use self::client::{Client, InDoubt, Transport, Unreached};
 pub use self::over_http::{Cancels, MAX_MESSAGE_BYTES, respond};
 pub use self::over_stdio::serve_stdio;

@@ -8,13 +8,13 @@ use rmcp::model::{ClientJsonRpcMessage, RequestId, ServerJsonRpcMessage};
 use rmcp::transport::Transport;
 use rmcp::transport::async_rw::AsyncRwTransport;
 use rmcp::{ErrorData, RoleServer, ServiceExt};
+use roost_agent_client::Client;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use tokio::io::{Empty, Stdin, Stdout};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
 use tokio_util::task::TaskTracker;
 
-use crate::Client;
 use crate::tools::Tools;
 
 /// A longer message is refused.

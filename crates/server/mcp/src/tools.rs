@@ -3,7 +3,6 @@
 use std::num::NonZero;
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::Engine;
@@ -16,7 +15,8 @@ use rmcp::schemars::{self, JsonSchema};
 use rmcp::service::RequestContext;
 use rmcp::{ErrorData, RoleServer, ServerHandler, tool, tool_handler, tool_router};
 use roost_agent::protocol::BASE64;
-use roost_agent::protocol::process::Program;
+use roost_agent::protocol::process::{Program, Start};
+use roost_agent_client::{Agent, Client, Command, Excerpt, whole};
 use roost_driver::panics::contain_call_async;
 use roost_types::{Name, Pairs};
 use serde::{Deserialize, Serialize};
@@ -24,12 +24,11 @@ use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::client::Client;
-use crate::command::Command;
-use crate::files::Files;
-
 const DEFAULT_TIMEOUT_S: u64 = 60;
 const MAX_TIMEOUT_S: u64 = 3600;
+/// No model has room for more, of each of a command's outputs and of a file.
+const MAX_OUTPUT_BYTES: usize = 64 << 10;
+const MAX_FILE_BYTES: usize = 2 << 20;
 /// The official client takes no event of over 1 MiB, and a result has its output both as data and in a text.
 const MAX_TEXT_BYTES: usize = 300 << 10;
 
@@ -193,17 +192,18 @@ impl Tools {
         cancel: CancellationToken,
     ) -> CallToolResult {
         let (_running, either) = (self.runs.token(), self.stop.child_token());
-        let command = Command::new(&self.client, &run.machine, run.user.as_deref(), either.clone());
-        let args = vec!["-l".into(), "-c".into(), run.command];
-        let program = Program { cmd: "/bin/bash".into(), args, envs: run.env, cwd: run.cwd };
+        let command = Command::new(self.agent(run.machine, run.user), None);
+        let command = Command { cancel: either.clone(), ..command };
+        let process = Program { envs: run.env, cwd: run.cwd, ..Program::of_script(run.command) };
+        let start = Start { process, ..Start::default() };
         let timeout_s = run.timeout_s.map_or(DEFAULT_TIMEOUT_S, NonZero::get);
         let ran = async {
             if run.background {
                 ensure!(run.timeout_s.is_none(), "a command in the background has no timeout_s");
-                return command.detach(program).await;
+                return Ok(json!({"pid": command.detach(start).await?}));
             }
             ensure!(timeout_s <= MAX_TIMEOUT_S, "timeout_s may be {MAX_TIMEOUT_S} at most");
-            command.run(program, Duration::from_secs(timeout_s)).await
+            run_to_end(command, Start { timeout_ms: Some(timeout_s * 1000), ..start }).await
         };
         let mut ran = pin!(ran.map(|outcome| fit_in_event(result_of(outcome))));
         if let Some(result) = cancel.run_until_cancelled(&mut ran).await {
@@ -217,8 +217,9 @@ impl Tools {
     #[tool(annotations(read_only_hint = true))]
     async fn read_file(&self, Parameters(file): Parameters<ReadFile>) -> CallToolResult {
         let read = async {
-            let files = Files { client: &self.client, machine: &file.machine, user: None };
-            let bytes = files.read(&file.path).await?;
+            let answer = self.agent(file.machine, None).download(&file.path).await?;
+            let bytes = whole(answer.into_body(), MAX_FILE_BYTES).await;
+            let bytes = bytes.context("it was not read; `run` can read a part of a file")?;
             Ok(match str::from_utf8(&bytes) {
                 Ok(text) => json!({"content": text, "base64": false}),
                 Err(_) => json!({"content": BASE64.encode(&bytes), "base64": true}),
@@ -238,9 +239,8 @@ impl Tools {
                 bytes.retain(|byte| !byte.is_ascii_whitespace());
                 bytes = BASE64.decode(bytes).context("content is not Base64")?;
             }
-            let (user, length) = (file.user.as_deref(), bytes.len());
-            let files = Files { client: &self.client, machine: &file.machine, user };
-            files.write(&file.path, bytes).await?;
+            let length = bytes.len();
+            self.agent(file.machine, file.user).write(&file.path, bytes).await?;
             Ok(json!({"bytes": length}))
         };
         result_of(written.await)
@@ -275,6 +275,10 @@ impl Tools {
     pub fn new(client: Client) -> Self {
         let (began, stop, runs) = Default::default();
         Self { client: client.into(), began, stop, runs }
+    }
+
+    fn agent(&self, machine: Name, user: Option<String>) -> Agent {
+        Agent { client: Client::clone(&self.client), machine, user }
     }
 
     async fn post(&self, machine: &Name, call: &str, body: Option<Value>) -> CallToolResult {
@@ -315,6 +319,21 @@ impl ServerHandler for Tools {
             outcome.ok_or_else(|| ErrorData::internal_error("the call was cancelled", None))?;
         outcome.map_err(|error| ErrorData::internal_error(error.message, None))?
     }
+}
+
+async fn run_to_end(command: Command, start: Start) -> anyhow::Result<Value> {
+    let mut outputs = [MAX_OUTPUT_BYTES; 2].map(Excerpt::new);
+    let mut follower = command.start(start).await?;
+    let end =
+        follower.collect(|bytes, is_stderr| outputs[usize::from(is_stderr)].push(bytes)).await?;
+    let [stdout, stderr] = outputs.map(Excerpt::into_text);
+    let mut ran = json!({
+        "exit_code": end.exit_code, "stdout": stdout, "stderr": stderr, "timed_out": end.timed_out,
+    });
+    if let Some(warning) = end.warning {
+        ran["warning"] = warning.into();
+    }
+    Ok(ran)
 }
 
 /// The arguments that were given, but for the machine, which is in the call's path.

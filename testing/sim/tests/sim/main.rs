@@ -8,6 +8,7 @@ mod clocks;
 mod collection;
 mod create_floods;
 mod dormant;
+mod environments;
 mod events;
 mod flushing;
 mod fork_sets;

@@ -37,6 +37,39 @@ async fn change_settings(world: &World, host: &Host, name: &Name) {
 }
 
 #[test]
+fn a_machines_epochs_are_unbroken_by_moves_and_second_claims_and_by_nothing_else() {
+    scenario(hosts(4), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let since = async || {
+            let (host, name) = (owner_and_others(world, name).1.remove(0), name.clone());
+            let node = host.node().expect("it has started");
+            let status = host.process.run(async move { node.machine((&name).into()).await }).await;
+            status.expect("the host lives").expect("all is well").unbroken_since
+        };
+        let first = epoch(world, name);
+        let (owner, others) = owner_and_others(world, name);
+        assert!(world.terminate(&owner).await);
+        count_at(world, &others[0], name).await.expect("it has moved");
+        let moved = epoch(world, name);
+        stop_past_its_lease(world, &owner_and_others(world, name).0).await;
+        await_epoch(world, name, moved.0 + 1).await;
+        world.executor.sleep(seconds(5)).await;
+        assert!(moved > first && since().await == Some(first));
+
+        let checkpoint =
+            world.call(Ask::Checkpoint.of(name)).await.expect("all is well").checkpoint;
+        for ask in [Ask::Reboot, Ask::Restore(checkpoint.expect("it has an id"))] {
+            let epoch = world.call(ask.of(name)).await.expect("all is well").epoch;
+            assert_eq!(since().await, Some(epoch));
+        }
+        let (before, (owner, others)) = (epoch(world, name), owner_and_others(world, name));
+        assert!(world.kill(&owner));
+        refused_in_time_until_served(world, &others[0], name).await;
+        assert!(since().await > Some(before));
+    });
+}
+
+#[test]
 fn only_the_machine_that_was_asked_for_elsewhere_is_lost() {
     scenario(hosts(3), async |world| {
         let with_volume = create_with_volume(world).await;

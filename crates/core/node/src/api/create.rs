@@ -493,6 +493,7 @@ pub(super) fn first_answer(
         life: Some(Life(receipt.epoch)),
         profile: None,
         memory_kept: None,
+        unbroken_since: None,
         went_back_unix_ms: None,
         unaccepted_loss_unix_ms: None,
     };

@@ -329,7 +329,10 @@ impl Node {
         let image = record.as_ref().and_then(|record| record.image());
         let image = image.filter(|it| it.is_ready && !is_hidden(name));
         let (Some(image), Some(record)) = (image, &record) else {
-            let why = format!("there is no image {name}; `roost image` makes them");
+            let why = match name.as_str() {
+                "base" => "there is no image base yet; `roost image build base` makes it".into(),
+                _ => format!("there is no image {name}; `roost image` makes them"),
+            };
             return Err(Code::Unprocessable.because(why));
         };
         let mut known = known.lock();

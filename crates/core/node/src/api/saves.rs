@@ -67,6 +67,9 @@ impl Node {
     /// a save asks this, since no host knows of all its attempts. Each epoch since then costs a read,
     /// and is charged to the budget of `payer`.
     pub async fn moved_to(&self, machine: &MachineInfo, from: Epoch, payer: u64) -> Result<Epoch> {
+        if from < machine.epoch && machine.unbroken_since.is_some_and(|since| since <= from) {
+            return Ok(machine.epoch);
+        }
         let (local, name) = (self.local(), &machine.name);
         let epochs = machine.epoch.0.saturating_sub(from.0);
         local.replica.budgets.spend_move_lookup(payer, epochs, self.env().now())?;

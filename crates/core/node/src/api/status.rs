@@ -50,6 +50,9 @@ pub struct MachineInfo {
     pub host: Option<HostName>,
     /// Its epoch.
     pub epoch: Epoch,
+    /// The earliest epoch from which it has come to that one without going back to saved state. The replica
+    /// and an owner of format 6 do not say.
+    pub unbroken_since: Option<Epoch>,
     /// Which machine of its name it is, unless this comes from the replica, which does not say.
     pub life: Option<Life>,
     /// Its profile, if [`Node::machine`] could get it from the owner or the bucket.
@@ -146,6 +149,16 @@ impl Node {
         row.and_then(|row| Some(row.machine()?.life_as_sandbox())).unwrap_or(Life(Epoch(1)))
     }
 
+    /// Whether the replica takes `target` to be a Linux machine of the caller's, in the epoch that it names.
+    pub fn shows_linux_machine(&self, target: Target<'_>) -> bool {
+        let Some(row) = self.host.gossip.get(&LogName::machine(target.name)) else { return false };
+        row.machine().is_some_and(|machine| {
+            machine.settings.needs() != roost_types::Drivers::NONE
+                && target.if_epoch.is_none_or(|epoch| epoch == machine.epoch)
+                && (self.project.is_none() || self.project == machine.project)
+        })
+    }
+
     /// Whether this host's replica has a machine of this name.
     pub fn has_heard_of(&self, name: &Name) -> bool {
         self.host.gossip.get(&LogName::machine(name)).is_some_and(|row| row.machine().is_some())
@@ -213,6 +226,7 @@ impl Node {
                 labels,
                 profile,
                 keeps_running,
+                unbroken_since: Some(record.unbroken_since()),
                 went_back_unix_ms: self.date_if_news(went_back),
                 unaccepted_loss_unix_ms: went_back.map(|it| it.at_unix_ms),
                 ..info
@@ -267,6 +281,7 @@ impl Node {
             software: machine.software,
             kernel_release: None,
             memory_kept: None,
+            unbroken_since: None,
             went_back_unix_ms: None,
             unaccepted_loss_unix_ms: None,
         })
@@ -301,6 +316,7 @@ impl Node {
             keeps_running,
             host: report.host,
             epoch: report.epoch,
+            unbroken_since: report.unbroken_since,
             life: report.life,
             unresumed: report.unresumed,
             superseded: report.superseded,

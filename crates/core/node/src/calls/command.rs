@@ -296,6 +296,8 @@ tagged! {
     } tagged {
         /// What the machine's record says of that.
         ignorable went_back: Option<WentBack>,
+        /// The earliest epoch from which it has not gone back.
+        ignorable unbroken_since: Option<Epoch>,
         /// After a restore, whether the saved memory goes with the machine's disks.
         ignorable has_memory: Option<bool>,
         /// The checkpoint that has memory which the machine had to boot without.

@@ -434,9 +434,9 @@ impl Permit {
         self.claim.epoch
     }
 
-    /// The machine's profile, for the fields that never change, such as its environment.
-    pub fn profile(&self) -> &Profile {
-        &self.gate.ownership.profile
+    /// The machine's profile as of its last commit, unless the machine has left.
+    pub fn profile(&self) -> Option<Arc<Profile>> {
+        Some(self.gate.ownership.record.lock().as_ref()?.machine()?.profile.clone())
     }
 
     /// The image that the machine was made from.

@@ -221,6 +221,7 @@ impl Status {
             was_suspended: self.suspended_in == Some(record.epoch),
             detail,
             went_back: record.machine().and_then(|machine| machine.went_back),
+            unbroken_since: Some(record.unbroken_since()),
             has_memory: None,
             moved_ago_ms: None,
             software: match &self.gate {

@@ -233,6 +233,7 @@ impl ActorContext {
             held: Vec::new(),
             unseen_since: None,
             heir: None,
+            unbroken: last.unbroken_into_next().filter(|_| !may_have_lost),
             ..machine.clone()
         });
         superseded::stop_awaiting(&mut taken, now_unix_ms);

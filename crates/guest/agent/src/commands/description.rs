@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 
-use crate::protocol::process::Listed;
+use crate::protocol::process::{Listed, State};
 use crate::spool::{Room, Spool};
 use crate::window::Window;
 
@@ -31,9 +31,12 @@ impl Description {
 /// The length of the answer to `List`, and its bytes.
 pub fn list(
     all: Vec<Description>,
+    states: Option<Vec<State>>,
     window: Window,
 ) -> (u64, impl Stream<Item = io::Result<Bytes>> + use<>) {
-    let (head, tail) = (r#"{"processes":["#, "]}");
+    let states = states.map(|it| serde_json::to_string(&it).expect("it is plain data"));
+    let tail = states.map_or("]}".into(), |states| format!(r#"],"states":{states}}}"#));
+    let head = r#"{"processes":["#;
     let punctuation = head.len() + all.len().saturating_sub(1) + tail.len();
     let length = punctuation as u64 + all.iter().map(|it| it.0.length()).sum::<u64>();
     let text = |text: Option<&'static str>| stream::iter(text.map(|it| Ok(Bytes::from(it))));
@@ -41,7 +44,7 @@ pub fn list(
         let length = json.length();
         text((index > 0).then_some(",")).chain(json.into_pieces(length, window.clone()))
     });
-    (length, text(Some(head)).chain(items).chain(text(Some(tail))))
+    (length, text(Some(head)).chain(items).chain(stream::iter([Ok(tail.into())])))
 }
 
 #[cfg(test)]
@@ -56,7 +59,7 @@ mod tests {
         let room = Room::new(256 << 10, &std::env::temp_dir());
         let (mut all, mut expected) = (Vec::new(), Vec::new());
         for (pid, size) in [1, 100_000, 100_000, 1_000_000, 1].into_iter().enumerate() {
-            let (length, pieces) = list(all.clone(), Window::default());
+            let (length, pieces) = list(all.clone(), None, Window::default());
             let answer = pieces.try_collect::<Vec<_>>().await.unwrap().concat();
             assert_eq!(answer.len() as u64, length);
             let answer: Value = serde_json::from_slice(&answer).unwrap();

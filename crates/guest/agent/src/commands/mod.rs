@@ -6,6 +6,7 @@ mod deadlines;
 mod description;
 mod drain;
 mod input;
+mod keys;
 mod output_log;
 mod pages;
 mod spawn;
@@ -16,10 +17,10 @@ use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{Either, join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_init::AGENT_AWAKE_LOCK;
@@ -37,6 +38,7 @@ use self::deadlines::Deadlines;
 use self::description::Description;
 use self::drain::{Drain, Late, unread_by_filters};
 use self::input::Inlet;
+use self::keys::Keys;
 use self::output_log::{OutputLog, Reader};
 pub use self::pages::Channel;
 use self::spawn::spawn;
@@ -44,8 +46,8 @@ pub use self::spawn::{Pipe, Pipes, spawn_as};
 use crate::connection::Connection;
 use crate::guessing::Heard;
 use crate::protocol::process::{
-    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Listed, Place, Reading, Resize,
-    Select, SendSignal, Signal, Start, Which,
+    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Killed, List, Listed, Place,
+    Reading, Resize, Select, SendSignal, Signal, Start, State, Which,
 };
 use crate::protocol::{Code, Empty, RpcError};
 use crate::spool::{Room, Spool};
@@ -57,11 +59,13 @@ use roost_init::accounts::User;
 pub struct Commands {
     /// The commands that the agent knows of, oldest first.
     known: Mutex<VecDeque<Arc<Command>>>,
+    keys: Mutex<Keys>,
     room: Room,
 }
 
 struct Command {
     pid: u32,
+    started: SystemTime,
     tag: Option<String>,
     description: Description,
     output_log: OutputLog,
@@ -84,11 +88,56 @@ struct Command {
 impl Commands {
     /// Their output is kept in `room`.
     pub fn new(room: Room) -> Self {
-        Self { known: Mutex::default(), room }
+        let keys = Keys::load(std::path::Path::new(AGENT_AWAKE_LOCK).with_file_name("keys"));
+        Self { known: Mutex::default(), keys: keys.into(), room }
     }
 
-    /// Starts a command, and gives its events.
-    pub fn start(
+    /// Gives the events of a new command, or of the one that an earlier call with its key has started.
+    pub async fn start_once(
+        &self,
+        start: Start,
+        user: &User,
+        environment: &Pairs,
+        connection: &Connection,
+        deadline: Option<Instant>,
+    ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
+        // Nothing is awaited between this and the start, so calls that race start one command.
+        let first = start.once.and_then(|once| Some((once, self.keys.lock().get(once.key)?)));
+        let Some((once, first)) = first else {
+            return self.start(start, user, environment, connection, deadline).map(Either::Left);
+        };
+        if first.fingerprint != once.fingerprint {
+            let why = "that Idempotency-Key has been used for another command";
+            return Err(Code::AlreadyExists.because(why));
+        }
+        if start.reading == Reading::Detached {
+            let event = Event::Start {
+                pid: first.pid,
+                offset: 0,
+                checksum: None,
+                dropped: 0,
+                has_timeout: start.timeout_ms.is_some(),
+                written: None,
+                has_ended: false,
+            };
+            return Ok(Either::Right(Either::Left(stream::iter([Ok(EventMessage { event })]))));
+        }
+        let which = start.tag.map_or(Which::Pid(first.pid), Which::Tag);
+        let attach = Attach { may_skip: true, ..Attach::at(which, 0, start.client) };
+        match self.attach(attach, connection, deadline).await {
+            Err(error) if error.code == Code::NotFound => {
+                let why = format!(
+                    "the command with that Idempotency-Key has run already, as process {}, and its \
+                     result is no longer kept",
+                    first.pid
+                );
+                Err(Code::AlreadyExists.because(why))
+            }
+            events => events.map(|it| Either::Right(Either::Right(it))),
+        }
+    }
+
+    fn start(
         &self,
         start: Start,
         user: &User,
@@ -101,10 +150,17 @@ impl Commands {
         let awake = wish.is_some_and(|wish| wish == "1").then(stay_awake).transpose()?;
         let (child, pipes, cgroup) = spawn(&start, user, environment)?;
         let pid = child.id().expect("it has not been waited for");
+        start.once.into_iter().for_each(|once| self.keys.lock().insert(once, pid));
+        let input = start.input.map(|bytes| {
+            let spool = self.room.spool();
+            spool.push(&bytes.0);
+            spool
+        });
         let which = start.tag.clone().map_or(Which::Pid(pid), Which::Tag);
         let listed = Listed { config: start.process, pid, tag: start.tag };
         let command = Arc::new(Command {
             pid,
+            started: SystemTime::now(),
             description: Description::new(&self.room, &listed),
             tag: listed.tag,
             output_log: OutputLog::new(&self.room),
@@ -124,12 +180,14 @@ impl Commands {
         let mut reader = command.output_log.read(None, start.reading, connection)?;
         if start.reading == Reading::Acknowledged {
             let name = Name::of(start.client, &which);
-            reader.serve(Arrival { name, is_starter: true, has_input: true, replaces: None });
+            let has_input = input.is_none();
+            reader.serve(Arrival { name, is_starter: true, has_input, replaces: None });
         }
         let events = command.events(reader, 0, start.reading, deadline);
         self.known.lock().push_back(command.clone());
         tokio::spawn(async move {
-            tokio::join!(command.description.settle(), command.attend(child, pipes.outputs));
+            let (settling, feeding) = (command.description.settle(), command.feed_whole(input));
+            tokio::join!(settling, feeding, command.attend(child, pipes.outputs));
             drop(awake);
         });
         Ok(events)
@@ -173,7 +231,9 @@ impl Commands {
         let Attach { process, offset, input, reading, has_input, .. } = attach;
         let command = self.find(&process, |c| offset.is_some() || !c.output_log.is_told())?;
         command.input.check(input)?;
-        let mut reader = command.output_log.read(offset, reading, connection)?;
+        let oldest = if attach.may_skip { command.output_log.kept().start } else { 0 };
+        let from = offset.map(|it| it.max(oldest));
+        let mut reader = command.output_log.read(from, reading, connection)?;
         let checksum = reader.checksum().await?;
         if attach.checksum.is_some_and(|expected| expected != checksum) {
             let why = "the machine has gone back to saved state, and the output differs this time";
@@ -202,10 +262,15 @@ impl Commands {
     }
 
     /// The length of the answer to `List`, and its bytes.
-    pub fn list(&self, window: Window) -> (u64, impl Stream<Item = io::Result<Bytes>> + use<>) {
+    pub fn list(
+        &self,
+        List { with_ended }: List,
+        window: Window,
+    ) -> (u64, impl Stream<Item = io::Result<Bytes>> + use<>) {
         let commands = self.known.lock();
-        let running = commands.iter().filter(|command| !command.exited.is_cancelled());
-        description::list(running.map(|command| command.description.clone()).collect(), window)
+        let listed = commands.iter().filter(|command| with_ended || !command.exited.is_cancelled());
+        let states = with_ended.then(|| listed.clone().map(|command| command.state()).collect());
+        description::list(listed.map(|it| it.description.clone()).collect(), states, window)
     }
 
     pub fn signal(&self, SendSignal { process, signal }: SendSignal) -> Result<Empty, RpcError> {
@@ -218,9 +283,14 @@ impl Commands {
         Ok(Empty {})
     }
 
-    pub fn kill(&self, Select { process, .. }: Select) -> Result<Empty, RpcError> {
-        self.find(&process, |_| true)?.kill();
-        Ok(Empty {})
+    pub async fn kill(&self, Select { process, .. }: Select) -> Result<Killed, RpcError> {
+        let command = self.find(&process, |_| true)?;
+        command.kill();
+        let ended = async {
+            command.exited.cancelled().await;
+            command.until_nothing_runs().await;
+        };
+        Ok(Killed { has_survivors: tokio::time::timeout(KILL_TIMEOUT, ended).await.is_err() })
     }
 
     pub fn resize(&self, Resize { process, pty }: Resize) -> Result<Empty, RpcError> {
@@ -312,6 +382,21 @@ impl Command {
         self.output_log.retire().await;
     }
 
+    /// Gives it the `input` that came with its start, and then the end of that.
+    async fn feed_whole(&self, input: Option<Spool>) {
+        let Some(input) = input else { return };
+        // If the disk is full, the input stays in memory. A command need not read it all.
+        drop(input.settle().await);
+        drop(self.exited.run_until_cancelled(self.input.write(&input, None)).await);
+        self.close_input().await;
+    }
+
+    fn state(&self) -> State {
+        let since = self.started.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let (written, end) = (self.output_log.kept().end, self.output_log.end());
+        State { started_unix_ms: since.as_millis() as u64, written, end }
+    }
+
     fn kill(&self) {
         self.killed.cancel();
         self.cgroup.iter().for_each(Cgroup::kill);
@@ -359,8 +444,15 @@ impl Command {
         deadline: Option<Instant>,
     ) -> impl Stream<Item = Result<EventMessage, RpcError>> + use<> {
         let Reader { offset, dropped, .. } = reader;
-        let (pid, has_timeout) = (self.pid, self.due.is_some());
-        let start = Event::Start { pid, offset, checksum: Some(checksum), dropped, has_timeout };
+        let start = Event::Start {
+            pid: self.pid,
+            offset,
+            checksum: Some(checksum),
+            dropped,
+            has_timeout: self.due.is_some(),
+            written: Some(self.output_log.kept().end),
+            has_ended: self.output_log.ended_at().is_some(),
+        };
         // E2B's SDKs would take no notice of `dropped`.
         let remark = (dropped > 0 && reading == Reading::Silent).then(|| {
             let text = format!("roost: {dropped} bytes of earlier output are no longer kept\r\n");

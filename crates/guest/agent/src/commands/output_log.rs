@@ -133,6 +133,16 @@ impl OutputLog {
         self.0.borrow().end.as_ref().map(|(_, at)| *at)
     }
 
+    pub fn end(&self) -> Option<End> {
+        self.0.borrow().end.as_ref().map(|(end, _)| end.clone())
+    }
+
+    /// The offsets of the output that is kept.
+    pub fn kept(&self) -> std::ops::Range<u64> {
+        let pages = &self.0.borrow().pages;
+        pages.oldest()..pages.written()
+    }
+
     pub fn heard(&self) -> Heard {
         self.0.borrow().guess.heard()
     }

@@ -21,6 +21,7 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
     let listed = Listed { config, pid, tag: Some(pid.to_string()) };
     let command = Arc::new(Command {
         pid,
+        started: SystemTime::now(),
         description: Description::new(&commands.room, &listed),
         tag: listed.tag,
         output_log: OutputLog::new(&commands.room),

@@ -16,6 +16,9 @@ pub const PIECE_OVERHEAD_BYTES: usize = 64;
 /// last time take this much of that room.
 pub const ACKNOWLEDGE_BYTES: usize = 256 << 10;
 
+/// How many of the latest idempotency keys an agent remembers at least.
+pub const REMEMBERED_KEYS: usize = 25_000;
+
 /// The checksum of a command's output up to the end of `bytes`, given that of all before them.
 pub fn extend_checksum(before: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(before);
@@ -38,6 +41,14 @@ pub struct Program {
     pub cwd: Option<String>,
 }
 
+impl Program {
+    /// What runs `script` in a login shell, as E2B's SDKs do.
+    pub fn of_script(script: String) -> Self {
+        let args = vec!["-l".into(), "-c".into(), script];
+        Self { cmd: "/bin/bash".into(), args, ..Self::default() }
+    }
+}
+
 /// A terminal.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -57,6 +68,8 @@ pub struct Size {
 }
 
 /// `Start`: runs a command, and answers with a stream of [`EventMessage`].
+///
+/// An older agent would take no notice of `once` and `input`. So a call with either is named `StartOnce`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Start {
     /// What to run.
@@ -74,6 +87,21 @@ pub struct Start {
     pub client: Option<u64>,
     /// Roost's own: after how long it is killed, with all that it has started, unless it has ended.
     pub timeout_ms: Option<u64>,
+    /// Roost's own: if a command has been started with this key, the call attaches to that by its tag.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub once: Option<Once>,
+    /// Roost's own: all of its input, which it gets whatever becomes of its client.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub input: Option<Blob>,
+}
+
+/// What makes a [`Start`] safe to repeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Once {
+    /// A hash of the client's idempotency key.
+    pub key: u64,
+    /// A hash of what it has asked for, which must be the same in a repeat.
+    pub fingerprint: u32,
 }
 
 /// How a client takes a command's output.
@@ -131,6 +159,26 @@ pub struct Attach {
     pub has_input: bool,
     /// Roost's own: the client that this one carries on for.
     pub replaces: Option<u64>,
+    /// Roost's own: whether to begin later, if the output at `offset` is no longer kept.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub may_skip: bool,
+}
+
+impl Attach {
+    /// For a `client` that acknowledges, has `offset` bytes, and gives no input.
+    pub fn at(process: Which, offset: u64, client: Option<u64>) -> Self {
+        Self {
+            process,
+            offset: Some(offset),
+            checksum: None,
+            input: None,
+            reading: Reading::Acknowledged,
+            client,
+            has_input: false,
+            replaces: None,
+            may_skip: false,
+        }
+    }
 }
 
 /// `Acknowledge`, which is Roost's own: says how much output has reached its destination.
@@ -157,6 +205,14 @@ pub struct Select {
     pub process: Which,
     /// Roost's own: where the client's input ends.
     pub place: Option<Place>,
+}
+
+/// The answer to `Kill`, which waits a little for the processes to end. An older agent does not wait.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Killed {
+    /// Whether some have yet to end, as one that waits for a disk may.
+    #[serde(default)]
+    pub has_survivors: bool,
 }
 
 /// `Update`: resizes a terminal.
@@ -252,6 +308,11 @@ pub enum Event {
         /// Roost's own: whether the agent keeps a timeout for it. An older one takes no notice of that.
         #[serde(default, skip_serializing_if = "Not::not")]
         has_timeout: bool,
+        /// Roost's own: how many bytes of output it has written so far.
+        written: Option<u64>,
+        /// Roost's own: whether those are all.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        has_ended: bool,
     },
     /// It wrote something.
     Data(Output),
@@ -298,6 +359,11 @@ pub struct End {
 }
 
 impl End {
+    /// Its exit code as a shell gives that: 128 more than the signal, if one ended it.
+    pub fn shell_code(&self) -> i32 {
+        self.signal.map_or(self.exit_code, |signal| signal.saturating_add(128))
+    }
+
     /// What its client should be told besides.
     pub fn warning(&self) -> Option<&'static str> {
         self.is_output_held.then_some(
@@ -307,11 +373,33 @@ impl End {
     }
 }
 
+/// `List`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct List {
+    /// Roost's own: whether to list the ended commands that are remembered too, and give each one's [`State`].
+    #[serde(default)]
+    pub with_ended: bool,
+}
+
 /// The answer to `List`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Running {
     /// The commands that have not ended.
     pub processes: Vec<Listed>,
+    /// Roost's own: how each of them stands, if that was asked for. An older agent gives none.
+    #[serde(default)]
+    pub states: Vec<State>,
+}
+
+/// How a command stands.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct State {
+    /// When it began, by the guest's clock.
+    pub started_unix_ms: u64,
+    /// How many bytes of output it has written.
+    pub written: u64,
+    /// How it ended, if it has.
+    pub end: Option<End>,
 }
 
 /// A command that has not ended.

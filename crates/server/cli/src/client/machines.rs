@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use http::Method;
-use roost_types::{Name, Pairs, Settings};
+use roost_types::{Name, Pairs};
 use serde_json::{Value, json};
 
 use super::api::Api;
@@ -40,8 +40,8 @@ impl Force {
 pub struct Create {
     /// A DNS label [default: one like brisk-vole-7k2m9q4xw0ad]
     name: Option<Name>,
-    /// What it runs
-    #[arg(long, env = "ROOST_IMAGE", default_value = Settings::PROBE_IMAGE)]
+    /// What it runs: an image, or `probe`, which is a guest for tests
+    #[arg(long, env = "ROOST_IMAGE", default_value = "base")]
     image: Name,
     #[command(flatten)]
     settings: Changeable,
@@ -97,28 +97,37 @@ pub struct Changeable {
     rules: super::egress::Rules,
     #[command(flatten)]
     labels: Labels,
+    /// A variable that every command gets; repeat this for more. They replace all that it had; `none` for none
+    #[arg(long, value_name = "NAME=VALUE", value_parser = pair_or_none)]
+    #[serde(serialize_with = "merged")]
+    env: Vec<Pairs>,
 }
 
 /// The flag that gives a machine its labels.
 #[derive(clap::Args)]
 pub struct Labels {
     /// A label to find it by; repeat this for more. They replace all that it had; `none` for none
-    #[arg(long, value_name = "KEY=VALUE", value_parser = label_or_none)]
+    #[arg(long, value_name = "KEY=VALUE", value_parser = pair_or_none)]
     label: Vec<Pairs>,
 }
 
 impl serde::Serialize for Labels {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let labels = || self.label.iter().flatten().collect::<BTreeMap<_, _>>();
-        (!self.label.is_empty()).then(labels).serialize(serializer)
+        merged(&self.label, serializer)
     }
 }
 
-fn label_or_none(text: &str) -> Result<Pairs, &'static str> {
+/// The pairs of a flag that may be repeated, or null if it was not given.
+fn merged<S: serde::Serializer>(all: &[Pairs], serializer: S) -> Result<S::Ok, S::Error> {
+    let pairs = || all.iter().flatten().collect::<BTreeMap<_, _>>();
+    serde::Serialize::serialize(&(!all.is_empty()).then(pairs), serializer)
+}
+
+fn pair_or_none(text: &str) -> Result<Pairs, &'static str> {
     match text.split_once('=') {
         Some((key, value)) => Ok([(key.into(), value.into())].into()),
         None if text == "none" => Ok(Pairs::new()),
-        None => Err("a label is KEY=VALUE"),
+        None => Err("it must be KEY=VALUE, or `none`"),
     }
 }
 
@@ -162,6 +171,10 @@ pub struct Fork {
     volume: Option<Name>,
     #[command(flatten)]
     labels: Labels,
+    /// A variable that its commands get besides the other's; repeat this for more
+    #[arg(long, value_name = "NAME=VALUE", value_parser = pair_or_none)]
+    #[serde(serialize_with = "merged")]
+    env: Vec<Pairs>,
 }
 
 fn ports(text: &str) -> Result<BTreeSet<u16>, std::num::ParseIntError> {
@@ -257,11 +270,35 @@ pub async fn show(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> 
     output.fields(&api.call(Method::GET, &format!("/v1/machines/{name}"), None).await?)
 }
 
-/// A guest may print anything, so what would command the terminal is spelled out instead.
 pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
     let console = api.call(Method::GET, &format!("/v1/machines/{name}/console"), None).await?;
+    let text = spelled_out(console["text"].as_str().unwrap_or_default());
+    output.say(&console, format_args!("{}", text.trim_end()))
+}
+
+pub async fn processes(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {
+    let mut answer = api.call(Method::GET, &format!("/v1/machines/{name}/processes"), None).await?;
+    let all = answer.get_mut("processes").and_then(Value::as_array_mut).filter(|_| !output.json);
+    for process in all.into_iter().flatten() {
+        let words = Vec::from_iter(process["argv"].as_array().into_iter().flatten().map(cell));
+        let line = spelled_out(&words.join(" ")).replace(['\n', '\t'], " ");
+        process["argv"] = String::from_iter(line.chars().take(100)).into();
+        process["running"] = if process["running"] == true { "running" } else { "ended" }.into();
+    }
+    let columns =
+        [("PID", "pid"), ("STATE", "running"), ("EXIT", "exit_code"), ("COMMAND", "argv")];
+    output.table(&answer, "processes", &columns)
+}
+
+pub async fn kill(api: &Api, output: Output, name: &Name, pid: u32) -> anyhow::Result<()> {
+    api.call(Method::DELETE, &format!("/v1/machines/{name}/processes/{pid}"), None).await?;
+    output.say(&json!({"killed": pid}), format_args!("{pid} has ended, with all that it started"))
+}
+
+/// A guest may print anything, so what would command the terminal is spelled out instead.
+fn spelled_out(printed: &str) -> String {
     let mut text = String::new();
-    for character in console["text"].as_str().unwrap_or_default().chars() {
+    for character in printed.chars() {
         match character {
             '\r' => {}
             '\n' | '\t' => text.push(character),
@@ -269,7 +306,7 @@ pub async fn logs(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> 
             _ => text.push(character),
         }
     }
-    output.say(&console, format_args!("{}", text.trim_end()))
+    text
 }
 
 pub async fn wake(api: &Api, output: Output, name: &Name) -> anyhow::Result<()> {

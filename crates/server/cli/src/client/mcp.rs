@@ -1,5 +1,6 @@
 //! `roost mcp`, which serves [`roost_mcp`]'s tools on standard input and output.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::anyhow;
@@ -7,13 +8,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use http::{Request, Response};
 use hyper::body::Incoming;
-use roost_mcp::{Client, InDoubt, Transport, Unreached};
+use roost_agent_client::{Client, InDoubt, Transport, Unreached};
 
 use super::api::{Api, is_retryable};
 use super::entrance::{Entrance, full, is_unsent};
 
 pub async fn serve(api: &Api) -> anyhow::Result<()> {
-    let transport = Box::new(Hosts { all: api.hosts().to_vec(), current: AtomicUsize::new(0) });
+    let transport = Arc::new(Hosts { all: api.hosts().to_vec(), current: AtomicUsize::new(0) });
     let (token, retry_timeout) = (api.entrance()?.1.into(), api.retry_timeout());
     let outcome = roost_mcp::serve_stdio(Client { transport, token, retry_timeout }).await;
     if let Err(error) = &outcome {

@@ -79,6 +79,18 @@ enum Command {
     },
     /// Run a command in a Linux machine, and exit as it does
     Exec(guest::exec::Exec),
+    /// List the commands that a Linux machine is running, and the last that have ended
+    Ps {
+        /// The machine's name
+        machine: Name,
+    },
+    /// Kill one of those commands, with all that it has started
+    Kill {
+        /// The machine's name
+        machine: Name,
+        /// The command's process id
+        pid: u32,
+    },
     /// Open a shell in a Linux machine
     Shell(guest::exec::Shell),
     /// Copy files to or from a Linux machine
@@ -254,6 +266,8 @@ async fn dispatch(api: &Api, output: Output, command: Command) -> anyhow::Result
         }
         Command::Logs { machine } => machines::logs(api, output, &machine).await,
         Command::Exec(exec) => guest::exec::exec(api, exec).await,
+        Command::Ps { machine } => machines::processes(api, output, &machine).await,
+        Command::Kill { machine, pid } => machines::kill(api, output, &machine, pid).await,
         Command::Shell(shell) => guest::exec::shell(api, shell).await,
         Command::Cp(copy) => guest::copy::copy(api, copy).await,
         Command::SshProxy { machine } => guest::ssh_proxy::ssh_proxy(api, machine).await,

@@ -33,8 +33,16 @@ fn body_of(call: &str, checkpoint: &str) -> Value {
     match call {
         "restore" => json!({"checkpoint": checkpoint}),
         "set_service" => json!({"command": "true"}),
+        "exec" => json!({"argv": ["true"]}),
+        "acknowledge_output" => json!({"reader": 1, "offset": 0}),
         _ => json!({}),
     }
+}
+
+/// A call's `path` for the thing `name`, with what else it needs.
+fn filled(path: &str, name: &str, id: &str) -> String {
+    let path = path.replace("{name}", name).replace("{id}", id).replace("{pid}", "1");
+    path.replace("/files", "/files?path=a")
 }
 
 /// Makes a project with these `fields`, and returns a client that has a token for it.
@@ -124,8 +132,7 @@ async fn no_call_in_the_openapi_document_lets_a_project_reach_what_is_anothers()
                 kind => panic!("give the other project one of the {kind}, and try {id} on that"),
             };
             for name in [(*name).to_owned(), format!("{space}{name}")] {
-                let path = path.replace("{name}", &name).replace("{id}", own_id);
-                let request = Request::api(method.parse().unwrap(), path);
+                let request = Request::api(method.parse().unwrap(), filled(path, &name, own_id));
                 attempts.push((request.json(&body_of(id, checkpoint)), expected));
             }
         }

@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::extract::{Forced, IdempotencyKey, IfEpoch, InPath, Input, MachineCall, Named, Reply};
-use super::machines::{Labels, Machine, at_epoch, of_save};
+use super::machines::{Labels, Machine, Variables, at_epoch, of_save};
 use crate::error::ErrorBody;
 
 /// A machine's memory and root disk at one moment.
@@ -72,6 +72,9 @@ pub struct Fork {
     /// By default, its parent's. A machine's token may not give others.
     #[schema(value_type = Option<Labels>)]
     labels: Option<Pairs>,
+    /// Added to its parent's `env`, for the commands that start from now on.
+    #[schema(value_type = Option<Variables>)]
+    env: Option<Pairs>,
 }
 
 /// What a fork has made.
@@ -154,8 +157,11 @@ pub async fn fork(
         return Err(Code::Unprocessable.because(why).into());
     }
     call.node.check_labels(fork.labels.as_ref())?;
+    let environment = fork.env.unwrap_or_default();
     let extras = Extras {
         life: call.may_make(fork.name.as_ref())?,
+        encrypted_environment: api.vault()?.keyring.encrypt_environment(&environment).await?,
+        environment,
         labels: fork.labels,
         volume: fork.volume,
         ..Extras::default()

@@ -17,7 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::extract::MAX_BODY_BYTES;
 use crate::auth::Caller;
 use crate::tuning::{
-    LISTS, OPERATORS_CALL_BYTES, PROJECTS_CALL_BYTES, TENANTS_CALL_BYTES, UPLOADS,
+    FORWARDED_BYTES, LISTS, OPERATORS_CALL_BYTES, PROJECTS_CALL_BYTES, TENANTS_CALL_BYTES, UPLOADS,
 };
 
 /// Counts the bytes that each caller's calls may keep, and the calls that keep far more than they bring.
@@ -28,6 +28,8 @@ pub struct CallLimit {
     /// Each project's share, by token.
     projects: Mutex<HashMap<u64, FairLimit<u64>>>,
     hasher: RandomState,
+    /// What calls on guests keep of their answers, by payer.
+    pub answers: Arc<FairLimit<u64>>,
     pub lists: Turns,
     pub uploads: Turns,
 }
@@ -55,6 +57,7 @@ fn max_body_bytes(path: &str) -> usize {
         _ if path == "/v1/images" || path.starts_with("/v2/templates/") => {
             roost_image::MAX_RECIPE_BYTES
         }
+        _ if path.ends_with("/exec") => super::guest::exec::MAX_EXEC_BYTES,
         _ => MAX_BODY_BYTES,
     }
 }
@@ -97,6 +100,7 @@ impl CallLimit {
             tenants: FairLimit::new(TENANTS_CALL_BYTES),
             projects: Mutex::default(),
             hasher: RandomState::new(),
+            answers: FairLimit::new(FORWARDED_BYTES).into(),
             lists: Turns::new("lists", LISTS),
             uploads: Turns::new("uploads", UPLOADS),
         }

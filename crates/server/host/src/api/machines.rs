@@ -82,6 +82,10 @@ pub struct NewMachine {
     /// quiet WebSockets and tunnels. Those are kept, and whatever comes on one wakes it.
     #[serde(skip_serializing_if = "Option::is_none")]
     sleep_while_waiting: Option<bool>,
+    /// The variables that every command gets, of up to 16 KiB in all. They are stored encrypted.
+    #[schema(value_type = Option<Variables>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    env: Option<Pairs>,
 }
 
 /// What to change. What is left out stays as it is. A machine's token may change only
@@ -125,6 +129,9 @@ pub struct MachineUpdate {
     /// Whether a Linux machine with `pause` is paused while it only waits on its own connections, or on
     /// quiet WebSockets and tunnels. Those are kept, and whatever comes on one wakes it.
     sleep_while_waiting: Option<bool>,
+    /// Replaces all the variables that commands get. Those that are running keep theirs.
+    #[schema(value_type = Option<Variables>)]
+    env: Option<Pairs>,
 }
 
 /// The limit is on the list as it was sent, repeats included, as the schema has it.
@@ -184,6 +191,20 @@ impl PartialSchema for Labels {
     }
 }
 
+/// Environment variables.
+pub struct Variables;
+
+impl ToSchema for Variables {}
+
+impl PartialSchema for Variables {
+    fn schema() -> RefOr<Schema> {
+        let text = |pattern| ObjectBuilder::new().schema_type(Type::String).pattern(Some(pattern));
+        let variables = ObjectBuilder::new().property_names(Some(text(r"^[^=\x00]+$")));
+        let variables = variables.description(Some("Environment variables, by name."));
+        variables.additional_properties(Some(text(r"^[^\x00]*$"))).into()
+    }
+}
+
 impl NewMachine {
     fn settings(&self, default: Settings) -> Settings {
         Settings {
@@ -233,6 +254,10 @@ pub struct Machine {
     /// machine show them.
     #[serde(skip_serializing_if = "Option::is_none")]
     egress: Option<EgressRules>,
+    /// The names in its `env`, if it has any. Only an update and a read of the one machine show them, and no
+    /// call shows their values.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    env_names: Option<Vec<String>>,
     /// A list, or a call such as `wake`, may leave these out if they take more than 512 bytes, or
     /// while the fleet's format is below 6.
     #[schema(value_type = Option<Labels>)]
@@ -249,6 +274,10 @@ pub struct Machine {
     host: Option<String>,
     /// Rises whenever it changes owner or goes back to saved state.
     epoch: u64,
+    /// The earliest epoch from which it has come to this one by moves alone. A client that last saw an earlier
+    /// epoch may have lost writes. Only a read of the one machine shows this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unbroken_since_epoch: Option<u64>,
     /// Only in the answer to a fork or a restore. False if it will boot from its disks, without the
     /// processes that were running: it is a fork that lacks its parent's volume, or its volume has been
     /// written since the checkpoint, or there is no saved memory that a host can resume. A restore
@@ -310,6 +339,13 @@ pub fn of_save(call: &MachineCall, answer: Response) -> Response {
     (call.node.saved_after_going_back().map(|at| [("roost-went-back", at)]), answer).into_response()
 }
 
+fn env_names(machine: &MachineInfo) -> Option<Vec<String>> {
+    let profile = machine.profile.as_ref()?;
+    let encrypted = profile.encrypted_environment.entries().map(|(name, _)| name);
+    let names = profile.environment.pairs().map(|(name, _)| name).chain(encrypted);
+    Some(Vec::from_iter(names.map(String::from))).filter(|names| !names.is_empty())
+}
+
 fn warning_about(name: &Name) -> Option<String> {
     let (chars, most) = (name.as_str().len(), Name::MAX_CHARS_WITH_PORT);
     (chars > most).then(|| {
@@ -341,6 +377,8 @@ impl Api {
             port: settings.port,
             outbound: settings.outbound,
             egress: None,
+            env_names: None,
+            unbroken_since_epoch: None,
             labels: machine.labels,
             address: format!("{name}.{}", self.domain),
             warning: warning_about(&name),
@@ -404,7 +442,10 @@ pub async fn create(
         });
         let rules = new.egress.clone().unwrap_or_default();
         let egress = api.store_rules(&rules, &call.node, call.node.project()).await?;
+        let environment = new.env.clone().unwrap_or_default();
         let extras = Extras {
+            encrypted_environment: api.vault()?.keyring.encrypt_environment(&environment).await?,
+            environment,
             service: new.service.clone(),
             labels: new.labels.clone(),
             egress: need_outbound(egress, Some(settings.outbound))?,
@@ -464,7 +505,10 @@ pub async fn show(
         let latest = api.latest_software(&call.node, PROMISED_WAIT / 10).await;
         outdated = latest.ok().map(|latest| machine.is_outdated(latest));
     }
-    let (epoch, machine) = (machine.epoch, Machine { egress, outdated, ..api.describe(machine) });
+    let (epoch, env_names) = (machine.epoch, env_names(&machine));
+    let unbroken_since_epoch = machine.unbroken_since.map(|it| it.0);
+    let machine =
+        Machine { egress, env_names, outdated, unbroken_since_epoch, ..api.describe(machine) };
     Ok((header, moved_to, life, at_epoch(epoch, Json(machine))).into_response())
 }
 
@@ -503,7 +547,12 @@ pub async fn update(
         }
         None => None,
     };
+    let environment = match &new.env {
+        Some(plain) => Some(api.vault()?.keyring.encrypt_environment(plain).await?),
+        None => None,
+    };
     let update = Update {
+        environment,
         memory_mib: new.memory_mib,
         disk_mib: new.disk_mib,
         cpus: new.cpus,
@@ -521,7 +570,8 @@ pub async fn update(
     };
     let machine = call.node.update(call.target(), update).await?;
     let egress = api.rules_of(&machine, &call).await?;
-    Ok(api.present_with(StatusCode::OK, machine, egress))
+    let (epoch, env_names) = (machine.epoch, env_names(&machine));
+    Ok(at_epoch(epoch, Json(Machine { egress, env_names, ..api.describe(machine) })))
 }
 
 /// Delete a machine

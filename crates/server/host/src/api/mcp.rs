@@ -14,13 +14,15 @@ use http::header::HOST;
 use http::{HeaderMap, HeaderName, Response};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use roost_mcp::{Cancels, Client, MAX_MESSAGE_BYTES, Transport};
+use roost_agent_client::{Client, Transport};
+use roost_mcp::{Cancels, MAX_MESSAGE_BYTES};
 use roost_node::Node;
 use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE};
 use roost_types::{Code, Env};
 
 use super::extract::{AnyToken, Reply, bad, bearer};
-use super::{Api, CallRoom, ClientAddress};
+use super::{Api, CallRoom, ClientAddress, OwnHost};
+use crate::body::whole;
 use crate::error::starting;
 use crate::tuning::MCP_BODY_TIMEOUT;
 
@@ -37,7 +39,7 @@ async fn serve(
 ) -> Reply<impl IntoResponse> {
     let fleet = Fleet(api.node.get().ok_or_else(starting)?);
     let kept = [HOST, HeaderName::from_static("x-forwarded-proto")].into_iter();
-    let transport = Box::new(OnBehalf {
+    let transport = Arc::new(OnBehalf {
         own_host: api.own_host.get().ok_or_else(starting)?.clone(),
         headers: kept
             .filter_map(|name| Some((name.clone(), call.headers().get(name)?.clone())))
@@ -86,7 +88,7 @@ async fn read_message(env: &Env, mut body: Body) -> Reply<Bytes> {
 
 /// Sends the requests of one message's tool to this host.
 struct OnBehalf {
-    own_host: Arc<dyn Transport>,
+    own_host: Arc<dyn OwnHost>,
     /// How the client has reached this host, which a link is made from.
     headers: HeaderMap,
     client: Option<ClientAddress>,
@@ -99,7 +101,7 @@ impl Transport for OnBehalf {
     async fn send(&self, mut request: http::Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
         request.headers_mut().extend(self.headers.clone());
         self.client.inspect(|&client| _ = request.extensions_mut().insert(client));
-        self.own_host.send(request).await
+        self.own_host.send(request.map(whole)).await
     }
 }
 

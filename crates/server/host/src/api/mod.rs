@@ -12,6 +12,7 @@ mod events;
 mod extract;
 mod fleet;
 mod gone_hosts;
+mod guest;
 mod images;
 mod limit;
 mod links;
@@ -36,10 +37,10 @@ use axum::Router;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use http::{Method, StatusCode};
+use http::{Method, Request, Response, StatusCode};
+use hyper::body::Incoming;
 use metrics_exporter_prometheus::PrometheusHandle;
 use roost_image::Builds;
-use roost_mcp::Transport;
 use roost_node::Node;
 use roost_types::{Code, Env};
 use tokio_util::sync::CancellationToken;
@@ -54,9 +55,17 @@ pub use self::limit::CallRoom;
 pub use self::mcp::PATH as MCP_PATH;
 use self::webhooks::SigningCourier;
 use crate::auth::Tokens;
+use crate::body::Body;
 use crate::error::{error_response, error_response_as};
 use crate::secrets::Vault;
 use crate::tuning::NOTE_HOSTS_EVERY;
+
+/// The way by which a call makes requests of its own host.
+#[async_trait::async_trait]
+pub trait OwnHost: Send + Sync {
+    /// The request counts as arriving now, unless it has an [`ArrivedAt`].
+    async fn send(&self, request: Request<Body>) -> anyhow::Result<Response<Incoming>>;
+}
 
 /// What the handlers share.
 pub struct Api {
@@ -68,7 +77,7 @@ pub struct Api {
     builds: OnceLock<Builds>,
     courier: OnceLock<SigningCourier>,
     vault: OnceLock<Arc<Vault>>,
-    own_host: OnceLock<Arc<dyn Transport>>,
+    own_host: OnceLock<Arc<dyn OwnHost>>,
     has_tls: bool,
     has_admin_port: bool,
     pub is_leaving: Arc<AtomicBool>,
@@ -110,9 +119,9 @@ impl Api {
         Self { has_admin_port, ..self }
     }
 
-    /// Says how MCP's tools reach this host.
-    pub fn set_own_host(&self, transport: impl Transport + 'static) {
-        self.own_host.get_or_init(|| Arc::new(transport));
+    /// Says how MCP's tools and the calls on guests reach this host.
+    pub fn set_own_host(&self, own_host: impl OwnHost + 'static) {
+        self.own_host.get_or_init(|| Arc::new(own_host));
     }
 
     /// The host has a lease.
@@ -163,6 +172,12 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(machines::flush))
         .routes(routes!(machines::reboot))
         .routes(routes!(machines::console))
+        .routes(routes!(guest::exec::run))
+        .routes(routes!(guest::processes::list))
+        .routes(routes!(guest::processes::kill))
+        .routes(routes!(guest::processes::output))
+        .routes(routes!(guest::processes::acknowledge))
+        .routes(routes!(guest::files::read, guest::files::write, guest::files::delete))
         .routes(routes!(usage::machine_metrics))
         .routes(routes!(links::create))
         .routes(routes!(egress::refusals))

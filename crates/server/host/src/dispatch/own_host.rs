@@ -6,18 +6,16 @@ use std::sync::Weak;
 
 use anyhow::Context;
 use async_trait::async_trait;
-use bytes::Bytes;
 use http::{Request, Response};
-use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper::{client, server};
 use hyper_util::rt::TokioIo;
 use roost_listener::{ClientBody, Handler};
-use roost_mcp::Transport;
 
 use super::Dispatcher;
-use crate::api::ClientAddress;
+use crate::api::{ArrivedAt, ClientAddress};
+use crate::body::Body;
 
 const PIPE_BYTES: usize = 64 << 10;
 
@@ -30,9 +28,11 @@ pub struct IsAuditedAlready;
 pub struct OwnHost(pub Weak<Dispatcher>);
 
 #[async_trait]
-impl Transport for OwnHost {
-    async fn send(&self, request: Request<Bytes>) -> anyhow::Result<Response<Incoming>> {
+impl crate::api::OwnHost for OwnHost {
+    async fn send(&self, request: Request<Body>) -> anyhow::Result<Response<Incoming>> {
         let dispatcher = self.0.upgrade().context("this host is stopping")?;
+        let arrived =
+            request.extensions().get().map_or_else(|| dispatcher.env.now(), |ArrivedAt(at)| *at);
         let (near, far) = tokio::io::duplex(PIPE_BYTES);
         let client = request.extensions().get().map(|it: &ClientAddress| it.0);
         let service = service_fn(move |request| {
@@ -40,8 +40,8 @@ impl Transport for OwnHost {
             if client.is_none() {
                 request.extensions_mut().insert(IsAuditedAlready);
             }
-            let (from, now) = (client.unwrap_or(Ipv4Addr::LOCALHOST.into()), dispatcher.env.now());
-            async move { Ok::<_, Infallible>(dispatcher.respond(request, from, now).await) }
+            let from = client.unwrap_or(Ipv4Addr::LOCALHOST.into());
+            async move { Ok::<_, Infallible>(dispatcher.respond(request, from, arrived).await) }
         });
         // Both tasks end once the answer has been read or dropped.
         tokio::spawn(
@@ -49,6 +49,6 @@ impl Transport for OwnHost {
         );
         let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(near)).await?;
         tokio::spawn(connection);
-        Ok(sender.send_request(request.map(Full::new)).await?)
+        Ok(sender.send_request(request).await?)
     }
 }

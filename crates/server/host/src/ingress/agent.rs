@@ -35,6 +35,10 @@ use crate::tuning::{HEALTH_IN_DOUBT_FOR, HEALTH_POLL_INTERVAL, STREAM_TIMEOUT_MA
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
 /// Asks an agent to give the connection to a new SSH server.
 pub(super) const SSH_REQUEST: &str = "GET /ssh HTTP/1.1\r\nhost: agent\r\n\r\n";
+/// Has the machine's owner refuse a request for its agent, unless this is the epoch.
+pub const IF_EPOCH: HeaderName = HeaderName::from_static("if-epoch");
+/// How the SDKs are told that a machine is missing.
+pub const NO_SANDBOX: &str = "a running sandbox was not found: ";
 const TRAFFIC_TOKEN: HeaderName = HeaderName::from_static("e2b-traffic-access-token");
 
 /// The port and the machine that E2B's SDKs name in headers, when all sandboxes share the API's URL.
@@ -275,6 +279,18 @@ pub fn is_upload(request: &RequestHead) -> bool {
     ["POST /files?", "POST /files "].iter().any(|start| request.bytes.starts_with(start.as_bytes()))
 }
 
+/// Refuses a request whose [`IF_EPOCH`] is not the epoch that would answer it.
+pub fn check_epoch(request: &RequestHead, permit: &Permit) -> Result<()> {
+    let mut lines = request.bytes.split(|byte| *byte == b'\n').take_while(|_| request.port == PORT);
+    let epoch = permit.epoch();
+    match lines.find_map(|line| line.strip_prefix(b"if-epoch: ")) {
+        Some(wanted) if wanted.trim_ascii() != epoch.0.to_string().as_bytes() => {
+            Err(Code::EpochMismatch.because(format!("the machine is in epoch {epoch}")))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Whether a request starts a command or runs code.
 pub fn takes_environment(request: &RequestHead, permit: &Permit) -> bool {
     let is_start = request.port == PORT
@@ -290,7 +306,8 @@ pub async fn with_environment(
     permit: &Permit,
     keyring: &Keyring,
 ) -> Result<Bytes> {
-    let own = keyring.environment_of(permit.profile()).await?;
+    let gone = || Code::Unavailable.because("the machine has just left this host");
+    let own = keyring.environment_of(&*permit.profile().ok_or_else(gone)?).await?;
     let image = permit.image();
     let mut environment = BTreeMap::from([
         ("E2B_SANDBOX", "true"),
@@ -319,7 +336,7 @@ pub fn reword(mut response: Response<Body>) -> Response<Body> {
     if response.status() == StatusCode::NOT_FOUND
         && let Some(Reason { message, .. }) = response.extensions_mut().get_mut()
     {
-        *message = format!("a running sandbox was not found: {message}");
+        *message = format!("{NO_SANDBOX}{message}");
         *response.status_mut() = StatusCode::BAD_GATEWAY;
     }
     add_e2b_error_fields(response, whole)

@@ -55,7 +55,7 @@ use self::backlog::Backlog;
 pub use self::client::{Admission, Client, Entrance, claims_tls};
 use self::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use self::grant::{Basis, Grant};
-pub use self::headers::{TOKEN, drop_shared_cookies, machine_addressed};
+pub use self::headers::{EPOCH, TOKEN, drop_shared_cookies, machine_addressed};
 use self::in_flight::InFlight;
 pub use self::links::{may_have_link, path_of_link, secret_in};
 use self::owner::call_guest;

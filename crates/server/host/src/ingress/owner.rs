@@ -158,6 +158,7 @@ async fn head_for_guest(
     permit: &Permit,
     deadline: Instant,
 ) -> Result<Bytes, RouteError> {
+    agent::check_epoch(request, permit).map_err(RouteError::Failed)?;
     if !agent::takes_environment(request, permit) {
         return Ok(request.bytes.clone());
     }

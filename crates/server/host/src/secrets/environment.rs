@@ -1,4 +1,4 @@
-//! A sandbox's variables. Each value is encrypted by itself, so that a fork can add to them without a key.
+//! A machine's variables. Each value is encrypted by itself, so that a fork can add to them without a key.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,13 @@ fn lost(name: &str) -> Error {
     Code::Damaged.because(format!(
         "the variable {name} cannot be decrypted, so nothing was run. Start one host with the cluster \
          key that it was stored under in ROOST_CLUSTER_KEY_ALSO, or see `roost fsck`. If the key is \
-         gone, take a snapshot, and create a sandbox from it that sets each variable again"
+         gone, set them all again with `roost update --env`"
     ))
 }
 
 impl Keyring {
     pub async fn encrypt_environment(&self, plain: &Pairs) -> Result<BTreeMap<String, Encrypted>> {
+        Profile::validate_environment(plain)?;
         let mut encrypted = BTreeMap::new();
         for (name, value) in plain {
             encrypted.insert(name.clone(), self.encrypt(&purpose(name), value).await?);

@@ -265,6 +265,11 @@ fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Res
         rules.headers = update.egress_headers.clone().unwrap_or(rules.headers);
         profile.egress = (!rules.is_empty()).then(|| rules.into());
     }
+    if let Some(variables) = &update.environment {
+        let profile = Arc::make_mut(&mut machine.profile);
+        (profile.environment, profile.encrypted_environment) =
+            (Default::default(), variables.into());
+    }
     if let Some(is_on) = update.sleep_while_waiting {
         Arc::make_mut(&mut machine.profile).sleep_while_waiting = is_on;
     }

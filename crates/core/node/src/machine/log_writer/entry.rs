@@ -250,6 +250,9 @@ impl WriterTask {
         superseded::stop_awaiting(&mut machine, self.services.host.parts.bucket.unix_time_ms());
         machine.larger_guest_mib = edit.larger_guest_mib(self.machine(), &machine);
         let (last, is_new_epoch) = (self.writer.last(), edit.begins_epoch());
+        if matches!(edit, Edit::Reclaim(_)) {
+            machine.unbroken = last.unbroken_into_next();
+        }
         let is_needed = {
             // The actor may be on another thread, and have woken the machine since this was packed.
             let mut order = self.wake_order.lock();

@@ -122,5 +122,5 @@ pub async fn shell(api: &Api, shell: Shell) -> anyhow::Result<()> {
 }
 
 fn exit_as(end: End) -> ! {
-    std::process::exit(end.signal.map_or(end.exit_code, |signal| signal.saturating_add(128)))
+    std::process::exit(end.shell_code())
 }

@@ -93,6 +93,7 @@ impl<'a> Session<'a> {
             client: Some(self.client),
             has_input: terminal::is_input_redirected(),
             replaces,
+            may_skip: false,
         };
         self.agent.repeat(async || self.agent.stream(CONNECT, &attach).await).await
     }

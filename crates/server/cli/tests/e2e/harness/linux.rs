@@ -84,7 +84,7 @@ impl Lab {
     /// otherwise.
     pub async fn create_linux(&self, name: &str, flags: &str) {
         let mut command = self.cli(&format!("create {name} {flags}"));
-        command.env("ROOST_IMAGE", "base").env("ROOST_CREATE_IDLE_TIMEOUT_MS", "0");
+        command.env_remove("ROOST_IMAGE").env("ROOST_CREATE_IDLE_TIMEOUT_MS", "0");
         succeeds(&mut command).await;
     }
 

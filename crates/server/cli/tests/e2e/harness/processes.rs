@@ -57,6 +57,8 @@ fn status_field(pid: u32, field: &str) -> Option<String> {
 pub fn roost(scratch: &Path, words: &str) -> Command {
     let mut command = Command::new(ROOST);
     command.args(words.split_whitespace()).env_clear().env("TMPDIR", scratch).current_dir(scratch);
+    // Most fleets here have no image.
+    command.env("ROOST_IMAGE", "probe");
     command.env("AWS_EC2_METADATA_DISABLED", "true").stdin(Stdio::null()).kill_on_drop(true);
     command
 }

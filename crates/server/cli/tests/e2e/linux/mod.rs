@@ -12,6 +12,7 @@ mod e2b;
 mod e2b_control;
 mod egress;
 mod ended_uploads;
+pub mod exec;
 mod exhaustion;
 mod flushing;
 mod freeing;

@@ -201,6 +201,24 @@ async fn the_linux_data_of_format_6_has_an_agent_whose_commands_mcp_can_kill_who
 }
 
 #[tokio::test]
+async fn the_linux_data_of_format_6_runs_the_apis_commands_or_says_that_it_needs_a_reboot() {
+    let (old, lab) = (old_build(6).await, Lab::start(0).await);
+    run_with(&old, &lab.image_command("build base")).await;
+    let mut host = HostSpec::default();
+    host.process.binary = Some(old);
+    let host = lab.add_host(host).await.unwrap();
+    lab.create_linux("vole", "").await;
+    lab.sh("vole", "true").await;
+    let client = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
+    lab.acquainted().await;
+    crate::linux::exec::check_older_agent(&client).await;
+    let change = update("vole", json!({"env": {"A": "b"}}));
+    assert_eq!(refusal(client.call(&change).await), 422);
+    assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
+    crate::linux::exec::check_older_agent(&client).await;
+}
+
+#[tokio::test]
 async fn the_linux_data_of_format_5_opens_whole() {
     linux_data_opens_whole(5).await;
 }

@@ -1,25 +1,33 @@
 //! Calls the API and machines' agents with one token.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use async_trait::async_trait;
-use base64::Engine;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{Method, Request, Response, StatusCode, request};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
-use roost_agent::protocol::{BASE64, RpcError, parse};
-use roost_types::{Code, Name};
+use roost_agent::protocol::{MAX_MESSAGE_BYTES, RpcError, parse};
+use roost_types::Code;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// No model has room for more.
-const MAX_ANSWER_BYTES: usize = 2 << 20;
+
+/// One of Roost's own errors, as a host has given it.
+#[derive(Debug, thiserror::Error)]
+#[error("{message} ({code})")]
+pub struct Refusal {
+    /// Its `Roost-Error`.
+    pub code: String,
+    /// What happened, for a person.
+    pub message: String,
+}
 
 /// The context of the error of a request that may have had effect.
 #[derive(Debug)]
@@ -41,7 +49,8 @@ impl fmt::Display for Unreached {
     }
 }
 
-pub(crate) fn is_in_doubt(error: &anyhow::Error) -> bool {
+/// Whether `error` is that of a request which may have had effect.
+pub fn is_in_doubt(error: &anyhow::Error) -> bool {
     error.is::<InDoubt>()
 }
 
@@ -54,18 +63,20 @@ pub trait Transport: Send + Sync {
 }
 
 /// A fleet, as one caller may use it.
+#[derive(Clone)]
 pub struct Client {
     /// How it is reached.
-    pub transport: Box<dyn Transport>,
+    pub transport: Arc<dyn Transport>,
     /// The caller's.
     pub token: String,
     /// How long a request is repeated while it is refused with no effect, or cannot be sent.
     pub retry_timeout: Duration,
 }
 
+#[roost_types::boxed]
 impl Client {
     /// Makes a call of the API.
-    pub(crate) async fn call(
+    pub async fn call(
         &self,
         method: Method,
         path: &str,
@@ -77,26 +88,17 @@ impl Client {
             .header(AUTHORIZATION, format!("Bearer {}", self.token))
             .header(CONTENT_TYPE, "application/json");
         let body = body.map(|it| it.to_string()).unwrap_or_default();
-        let (head, body) = self.send(request, body).await?.into_parts();
-        let body = whole(body).await?;
+        let (head, body) = self.send(request, body.into()).await?.into_parts();
+        let body = whole(body, MAX_MESSAGE_BYTES).await?;
         let json = if body.is_empty() { json!({}) } else { serde_json::from_slice(&body)? };
         Ok(Response::from_parts(head, json))
-    }
-
-    /// Begins a request to the agent of `machine`, which is to act as `user`.
-    pub(crate) fn to_agent(&self, machine: &Name, user: Option<&str>) -> request::Builder {
-        let request = Request::builder()
-            .header("e2b-sandbox-id", machine.as_str())
-            .header("x-access-token", &self.token);
-        let login = user.map(|user| format!("Basic {}", BASE64.encode(format!("{user}:"))));
-        login.into_iter().fold(request, |request, login| request.header(AUTHORIZATION, login))
     }
 
     /// Sends a request until it may have had effect, and gives the answer if that is a success.
     pub(crate) async fn send(
         &self,
         request: request::Builder,
-        body: impl Into<Bytes>,
+        body: Bytes,
     ) -> anyhow::Result<Response<Incoming>> {
         self.send_unless(&CancellationToken::new(), request, body).await
     }
@@ -106,9 +108,9 @@ impl Client {
         &self,
         cancel: &CancellationToken,
         request: request::Builder,
-        body: impl Into<Bytes>,
+        body: Bytes,
     ) -> anyhow::Result<Response<Incoming>> {
-        let (request, began) = (request.body(body.into())?, Instant::now());
+        let (request, began) = (request.body(body)?, Instant::now());
         loop {
             ensure!(!cancel.is_cancelled(), "the call was cancelled, and had no effect");
             let (error, is_refused) = match self.transport.send(request.clone()).await {
@@ -127,6 +129,11 @@ impl Client {
     }
 }
 
+/// Gives `answer` if it is a success, and otherwise the error that it is.
+pub async fn success(answer: Response<Incoming>) -> anyhow::Result<Response<Incoming>> {
+    if answer.status().is_success() { Ok(answer) } else { Err(failure(answer).await?.0) }
+}
+
 /// The error that `answer` is, and whether it is a refusal that may soon be over.
 async fn failure(answer: Response<Incoming>) -> anyhow::Result<(anyhow::Error, bool)> {
     let (status, code) = (answer.status(), answer.headers().get("roost-error"));
@@ -135,25 +142,32 @@ async fn failure(answer: Response<Incoming>) -> anyhow::Result<(anyhow::Error, b
     // At an agent's address a missing machine gets 502 too, as E2B's SDKs expect.
     let is_in_doubt =
         status == StatusCode::BAD_GATEWAY && code.is_none_or(|it| it != Code::NotFound.as_str());
-    let error = complaint(status, &whole(answer.into_body()).await?);
+    let is_hosts = code.is_some();
+    // An error may quote a path or an argument.
+    let error = complaint(status, is_hosts, &whole(answer.into_body(), 1 << 20).await?);
     Ok((if is_in_doubt { error.context(InDoubt) } else { error }, is_refused))
 }
 
-fn complaint(status: StatusCode, body: &[u8]) -> anyhow::Error {
+/// A guest cannot forge the header that says that an error `is_hosts`.
+fn complaint(status: StatusCode, is_hosts: bool, body: &[u8]) -> anyhow::Error {
     parse::<RpcError>(body).map(anyhow::Error::from).unwrap_or_else(|_| {
         let error = &parse::<Value>(body).unwrap_or_default()["error"];
         match (error["message"].as_str(), error["code"].as_str()) {
-            (Some(message), Some(code)) => anyhow!("{message} ({code})"),
+            (Some(message), Some(code)) if is_hosts => {
+                Refusal { code: code.into(), message: message.into() }.into()
+            }
             _ => anyhow!("the answer was {status}"),
         }
     })
 }
 
-pub(crate) async fn whole(body: Incoming) -> anyhow::Result<Bytes> {
-    match Limited::new(body, MAX_ANSWER_BYTES).collect().await {
+/// Reads all of a body. If it has over `max_bytes`, the error is the agent's `invalid_argument`.
+pub async fn whole(body: Incoming, max_bytes: usize) -> anyhow::Result<Bytes> {
+    match Limited::new(body, max_bytes).collect().await {
         Ok(body) => Ok(body.to_bytes()),
         Err(error) if error.is::<LengthLimitError>() => {
-            Err(anyhow!("it has over {MAX_ANSWER_BYTES} bytes; `run` can read a part of a file"))
+            let why = format!("it has over {max_bytes} bytes");
+            Err(roost_agent::protocol::Code::InvalidArgument.because(why).into())
         }
         Err(error) => Err(anyhow::Error::from_boxed(error)).context("the answer was cut short"),
     }

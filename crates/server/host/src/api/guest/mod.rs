@@ -1,0 +1,131 @@
+//! Commands and files in a Linux machine.
+//!
+//! Each call is made of requests to the machine's agent, by [`roost_agent_client`]. This host sends those to
+//! itself with the caller's token, so they are routed, limited and checked like any other client's. No host
+//! remembers anything of a command: its output, its timeout and its idempotency key are in the guest.
+
+pub mod exec;
+pub mod files;
+mod output;
+pub mod processes;
+mod visit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Query};
+use axum::response::{IntoResponse, Response};
+use http::request::Parts;
+use http::{Extensions, header::ACCEPT};
+use roost_agent::protocol::Code as AgentCode;
+use roost_agent_client::{Agent, Client, Refusal, code_of, is_in_doubt};
+use roost_types::{Code, Drivers, Error};
+use serde::de::DeserializeOwned;
+
+use self::visit::Visit;
+use super::extract::{MachineCall, Refused, Reply, bad, bearer};
+use super::{Api, CallRoom};
+
+/// A call on the guest of the machine that its path names.
+pub struct GuestCall {
+    visit: Arc<Visit>,
+    token: String,
+    wants_events: bool,
+    extensions: Extensions,
+}
+
+impl FromRequestParts<Arc<Api>> for GuestCall {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
+        let call = MachineCall::from_request_parts(parts, api).await?;
+        let accepted = parts.headers.get_all(ACCEPT).into_iter().filter_map(|it| it.to_str().ok());
+        Ok(Self {
+            visit: Visit::new(api, call, &parts.extensions)?.into(),
+            token: String::from_utf8_lossy(bearer(&parts.headers).unwrap_or_default()).into(),
+            wants_events: { accepted }.any(|it| it.contains("text/event-stream")),
+            extensions: parts.extensions.clone(),
+        })
+    }
+}
+
+#[roost_types::boxed]
+impl GuestCall {
+    /// The machine's agent, which is to act as `user`. A request that it refuses is not repeated, since the
+    /// caller is owed an answer in time.
+    pub async fn agent(&self, user: Option<String>) -> Reply<Agent> {
+        if user.as_ref().is_some_and(|it| it.is_empty() || it.contains(':')) {
+            return Err(bad("user must be an account's name"));
+        }
+        let (node, target) = (&self.visit.call.node, self.visit.call.target());
+        // An owner of format 6 does not check the epoch.
+        let is_checked_later = target.if_epoch.is_none() || self.visit.env.formats().has_v7();
+        // A wrong machine or epoch is told of first, and wakes nothing.
+        if !(is_checked_later && node.shows_linux_machine(target))
+            && node.machine(target).await?.settings.needs() == Drivers::NONE
+        {
+            let why = format!("{} is a probe, which has no commands or files", target.name);
+            return Err(Code::Unprocessable.because(why).into());
+        }
+        let (transport, token) = (self.visit.clone(), self.token.clone());
+        let client = Client { transport, token, retry_timeout: Duration::ZERO };
+        Ok(Agent { client, machine: target.name.clone(), user })
+    }
+
+    /// Does `work`, unless the client hangs up first.
+    async fn attend<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Reply<T> {
+        let work = async { work.await.map_err(|error| error_of(&error)) };
+        Ok(CallRoom::while_attended(&self.extensions, work).await?)
+    }
+
+    /// Adds what the machine's owner has vouched for, such as its epoch.
+    fn answer(&self, answer: impl IntoResponse) -> Response {
+        (self.visit.vouched(), answer).into_response()
+    }
+}
+
+/// The parameters in a call's query.
+pub struct InQuery<T>(T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for InQuery<T> {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        Query::try_from_uri(&parts.uri).map(|Query(value)| Self(value)).map_err(bad)
+    }
+}
+
+/// The error of a request to an agent, in the API's terms.
+fn error_of(error: &anyhow::Error) -> Error {
+    if let Some(own) = error.downcast_ref::<Error>() {
+        return own.clone();
+    }
+    if let Some(Refusal { code, message }) = error.downcast_ref() {
+        use Code::*;
+        let without_effect = [
+            BadRequest,
+            Unauthorized,
+            Forbidden,
+            NotFound,
+            EpochMismatch,
+            TooLarge,
+            Unprocessable,
+            FleetFull,
+            Unavailable,
+            Overloaded,
+            Damaged,
+            QuotaExceeded,
+        ];
+        let code = without_effect.into_iter().find(|it| it.as_str() == code);
+        let message = message.trim_start_matches(crate::ingress::agent::NO_SANDBOX);
+        return code.unwrap_or(Interrupted).because(message);
+    }
+    let code = match code_of(error).filter(|_| !is_in_doubt(error)) {
+        Some(AgentCode::NotFound) => Code::NotFound,
+        Some(AgentCode::ResourceExhausted) => Code::Overloaded,
+        Some(AgentCode::Unavailable | AgentCode::DeadlineExceeded) | None => Code::Interrupted,
+        // The guest has refused, as for a full disk or a missing program, and would again.
+        Some(_) => Code::Unprocessable,
+    };
+    code.because(format!("{error:#}"))
+}
