@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 731: 700 fixed, 17 open, 2 assumed, 12 limit.
+There are 732: 701 fixed, 17 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -766,5 +766,6 @@ There are 731: 700 fixed, 17 open, 2 assumed, 12 limit.
 | P1931 | [`roost webhook ls` got 400](P1931-webhooks-cannot-be-listed.md) | fixed |  |
 | P2060 | [A conflict on one key slowed all of a host's calls](P2060-conflict-slows-a-host.md) | fixed |  |
 | P2061 | [A store that wants bare ETags was called unsafe](P2061-bare-etags-are-called-unsafe.md) | fixed |  |
+| P2100 | [A program that pip had installed was not found](P2100-installed-tool-is-not-found.md) | fixed |  |
 | P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
 | P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |

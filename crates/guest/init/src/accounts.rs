@@ -2,12 +2,14 @@
 //! its own, which may not fit the image's plug-ins.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use crate::defaults::Defaults;
 
 const FIRST_USER_ID: u32 = 1000;
+/// Where pip and npm put the programs of an account whose home is under `/home`.
+pub(crate) const OWN_PROGRAMS: [&str; 2] = [".local/bin", ".npm-global/bin"];
 
 /// Who a request acts for, or a command runs as.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,14 +31,16 @@ impl User {
     }
 
     /// The variables that its commands start with.
-    pub fn environment(&self) -> [(&'static str, &OsStr); 6] {
+    pub fn environment(&self) -> [(&'static str, OsString); 6] {
+        let own = OWN_PROGRAMS.iter().filter(|_| self.home.starts_with("/home"));
+        let own = String::from_iter(own.map(|it| format!("{}:", self.home.join(it).display())));
         [
-            ("PATH", crate::SEARCH_PATH.as_ref()),
-            ("HOME", self.home.as_ref()),
-            ("SHELL", self.shell.as_ref()),
-            ("USER", self.name.as_ref()),
-            ("LOGNAME", self.name.as_ref()),
-            ("LANG", "C.UTF-8".as_ref()),
+            ("PATH", (own + crate::SEARCH_PATH).into()),
+            ("HOME", self.home.clone().into()),
+            ("SHELL", self.shell.clone().into()),
+            ("USER", self.name.clone().into()),
+            ("LOGNAME", self.name.clone().into()),
+            ("LANG", "C.UTF-8".into()),
         ]
     }
 }

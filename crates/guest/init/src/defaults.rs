@@ -11,7 +11,7 @@ use anyhow::Context;
 use roost_types::Pairs;
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::User;
+use crate::accounts::{OWN_PROGRAMS, User};
 
 /// The file in [`HOME`](crate::HOME) that holds the [`Defaults`], as JSON. Later releases
 /// read it too, so each new field needs a default.
@@ -116,7 +116,9 @@ impl Defaults {
 
 fn profile_script(images_path: Option<&str>) -> String {
     let images = images_path.map(|path| format!("PATH='{}'\n", path.replace('\'', r"'\''")));
-    format!("{}PATH=${{{OWN_PATH}:-$PATH}}\nexport PATH\n", images.unwrap_or_default())
+    let own = OWN_PROGRAMS.map(|it| format!("$HOME/{it}:")).concat();
+    let own = format!("case $HOME in /home/*) PATH={own}$PATH ;; esac\n");
+    format!("{}{own}PATH=${{{OWN_PATH}:-$PATH}}\nexport PATH\n", images.unwrap_or_default())
 }
 
 #[cfg(test)]

@@ -110,8 +110,10 @@ fn config() -> io::Result<server::Config> {
 fn machines_environment() -> Pairs {
     let root = Accounts::read().user(Some("root")).expect("there is always a root");
     let variables = std::env::vars_os().filter_map(|(name, value)| {
-        let name =
-            name.into_string().ok().filter(|name| !root.environment().contains(&(name, &value)));
+        let name = name
+            .into_string()
+            .ok()
+            .filter(|name| !root.environment().contains(&(name, value.clone())));
         name.zip(value.into_string().ok())
     });
     variables.collect()

@@ -15,6 +15,9 @@ const INTERPRETER_PACKAGES: &str = "python3-bs4,python3-ipykernel,python3-jupyte
 
 /// A machine is as good as a virtual environment, and agents expect a plain `pip install` to work.
 const ALLOW_PIP: &str = r#"printf '[global]\nbreak-system-packages = true\n' >"$1/etc/pip.conf""#;
+/// `npm install -g` needs no root either, and root's still serves every account. Only Debian's npm reads this
+/// file: a prefix in `~/.npmrc` or in the environment would stop nvm.
+const ALLOW_NPM: &str = r#"echo 'prefix=${HOME}/.npm-global' >"$1/etc/npmrc" && ln -s /usr/local "$1/root/.npm-global""#;
 const SERVER_DIRECTORY: &str = "usr/lib/python3/dist-packages/roost_interpreter";
 const SERVER: [(&str, &str); 5] = [
     ("__init__.py", include_str!("roost_interpreter/__init__.py")),
@@ -43,6 +46,8 @@ impl Packages {
     /// The options with which mmdebstrap installs them for `image`.
     pub(super) fn options(&self, image: &Name) -> Vec<String> {
         let (mut packages, mut hooks) = (vec![MINIMAL_PACKAGES], vec![ALLOW_PIP.to_owned()]);
+        let has_npm = !self.minimal || self.more.iter().any(|it| it == "npm");
+        hooks.extend(has_npm.then(|| ALLOW_NPM.to_owned()));
         packages.extend((!self.minimal).then_some(CODING_PACKAGES));
         packages.extend(self.more.iter().map(String::as_str));
         if image.as_str() == INTERPRETER {

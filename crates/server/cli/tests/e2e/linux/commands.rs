@@ -142,6 +142,17 @@ async fn an_upload_whose_form_has_no_file_is_refused() {
     }
 }
 
+/// P2100.
+#[tokio::test]
+async fn a_program_is_found_where_pip_or_npm_puts_it_and_not_by_root() {
+    let lab = with_vole(1).await;
+    let install = "install -D /bin/true $(python3 -m site --user-base)/bin/one; one && \
+                   install -D /bin/true ~/.npm-global/bin/two && two";
+    succeeds(lab.cli("exec vole -- bash -l -c").arg(install)).await;
+    succeeds(&mut lab.cli("exec vole -- one")).await;
+    assert_eq!(lab.sh("vole", "two && sudo sh -lc 'command -v one two; true'").await, "");
+}
+
 #[tokio::test]
 async fn a_login_shell_keeps_the_path_of_its_sandbox_or_its_command() {
     let lab = Lab::with_linux(1).await;
