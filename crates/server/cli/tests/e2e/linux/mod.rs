@@ -31,6 +31,7 @@ mod projects;
 mod reboot;
 mod recipes;
 mod restores;
+mod sdk;
 mod service;
 mod shortage;
 mod silent_clients;

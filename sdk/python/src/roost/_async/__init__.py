@@ -1,0 +1,1 @@
+"""The client with asyncio. `scripts/sdk` makes the one without from this."""

@@ -1,0 +1,2 @@
+# scripts/sdk makes this file. Do not edit it.
+# ruff: noqa: I001
