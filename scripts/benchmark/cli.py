@@ -39,6 +39,7 @@ LOADS = {
     "peak": Load(peak.peak, peak.HOSTS),
     "wakes": Load(wakes.wakes),
     "tools": Load(wakes.tools),
+    "clients": Load(wakes.clients),
     "sleeps": Load(wakes.sleeps),
     "creates": Load(wakes.creates),
     "density": Load(wakes.density),

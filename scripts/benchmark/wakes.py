@@ -10,6 +10,7 @@ from testing.blackbox import rig
 
 from .bare import Bare
 from .client import now
+from .clients import compare_clients
 from .fleet import IDLE_S, Site, each
 from .machine import PROJECT, Machine
 from .record import Call, between, true_wakes, unserved, waits
@@ -237,6 +238,12 @@ async def tools(site: Site) -> None:
 
     for kind in AGENT_KINDS:
         await measure(kind, site.args.seconds or (20 if kind == "tool" else max(30, 1.6 * P99_SAMPLES / len(machines))))
+    await compare_clients(site, machines[:SAMPLED], (site.args.seconds or 60) / 3)
+
+
+async def clients(site: Site) -> None:
+    """The last part of `tools` alone: commands and files as wakes, through `roost`, the API and Roost's SDKs."""
+    await compare_clients(site, await on_one_host(site, ["read"]), site.args.seconds or 20)
 
 
 async def sleeps(site: Site) -> None:
