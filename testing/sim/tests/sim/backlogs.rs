@@ -36,3 +36,14 @@ fn half_busy_survivors_serve_a_lost_hosts_linux_machines_and_keep_their_own_wake
     assert_eq!(report.unserved, 0);
     assert!(report.victims_p99 < seconds(20) && report.others_p99 < seconds(2));
 }
+
+/// P851. The survivors have too few cores to start so many emulated guests in time. Only some seeds
+/// are late, so this goes on until one is.
+#[test]
+#[should_panic(expected = "the lost machines answered late")]
+fn known_bug_lost_linux_machines_answer_within_ten_seconds_on_half_busy_survivors() {
+    for seed in 0..16 {
+        let report = Scenario { load_percent: 100, ..Scenario::linux(6) }.run(seed);
+        assert!(report.victims_p99 < seconds(10), "the lost machines answered late");
+    }
+}

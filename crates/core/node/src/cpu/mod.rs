@@ -114,7 +114,7 @@ impl CpuScheduler {
         if !self.state.lock().is_overloaded(now) {
             return Ok(());
         }
-        // A gate's lock is held while a permit is dropped, so it must not be taken under this one.
+        // This takes the gate's lock, so it is not called under the scheduler's.
         let is_quiet = is_quiet();
         if self.state.lock().admits_request(now, is_quiet) {
             return Ok(());
