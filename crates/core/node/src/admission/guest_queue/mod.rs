@@ -7,7 +7,8 @@
 //! that has hardly moved shows nothing, since the guest may be holding long polls that will all end together.
 //!
 //! Requests go in order, unless their clients are less patient than the deadline. Once one has given up, the newest
-//! goes first until the queue is empty. Otherwise each would reach the guest just as its client left.
+//! goes first. Otherwise each would reach the guest just as its client left. That lasts only while clients keep
+//! giving up, since a queue may never be empty, and its oldest requests would starve.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use roost_types::{Code, Env, Instant, Result};
 use tokio::sync::Notify;
 
 use super::guest_limit::{GuestActivity, GuestLimit};
-use crate::tuning::admission::{PACE_TURNS, WORK_AHEAD};
+use crate::tuning::admission::{MAX_GUEST_SILENCE, PACE_TURNS, WORK_AHEAD};
 
 /// What a host can see of a guest's processors.
 pub trait GuestGauge: Sync {
@@ -52,6 +53,8 @@ struct PortQueue {
     /// When the latest of those had their turns, oldest first.
     turns: VecDeque<Instant>,
     is_newest_first: bool,
+    /// When requests go in order again, unless another client gives up.
+    in_order_from: Instant,
 }
 
 /// One request's place in the queue, and then in the guest until its answer begins.
@@ -61,6 +64,7 @@ pub struct QueueTicket<'a> {
     guest: &'a dyn GuestGauge,
     port: Option<u16>,
     number: u64,
+    arrived: Instant,
     deadline: Instant,
     is_refused: bool,
     delivered: Option<Instant>,
@@ -95,6 +99,7 @@ impl GuestQueue {
             guest,
             port,
             number,
+            arrived: env.now(),
             deadline,
             is_refused,
             delivered,
@@ -147,6 +152,7 @@ impl PortQueue {
     }
 
     fn admit_next(&mut self, now: Instant, guest: &dyn GuestGauge) {
+        self.is_newest_first &= now < self.in_order_from;
         let next = if self.is_newest_first { self.waiting.len() - 1 } else { 0 };
         let (number, called) = self.waiting[next].clone();
         self.limit.iter_mut().for_each(|it| it.admit(number, now, || guest.cpu_time()));
@@ -235,7 +241,11 @@ impl Drop for QueueTicket<'_> {
         let queue = state.port(self.port);
         queue.tickets -= 1;
         if let Some(position) = queue.position(self.number) {
-            queue.is_newest_first |= !self.is_refused && now + WORK_AHEAD < self.deadline;
+            if !self.is_refused && now + WORK_AHEAD < self.deadline {
+                let patience = MAX_GUEST_SILENCE.min(now - self.arrived);
+                queue.in_order_from = queue.in_order_from.max(now + patience);
+                queue.is_newest_first = true;
+            }
             return queue.remove(position);
         }
         match (&mut queue.limit, self.delivered.filter(|_| self.is_answered)) {

@@ -230,6 +230,24 @@ async fn requests_go_in_order_while_all_can_be_served_in_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_client_that_gives_up_starves_nobody_in_a_queue_that_is_never_empty() {
+    let guest = Guest::new(GuestActivity::Idle);
+    let steady = async |_: u32| {
+        let mut outcomes = Vec::new();
+        while guest.env.now() - guest.began < 2 * REQUEST_DEADLINE {
+            outcomes.push(guest.ask(Duration::ZERO, guest.compute(20)).await);
+        }
+        longest(&outcomes)
+    };
+    let impatient = async {
+        guest.env.sleep(3 * SECOND).await;
+        guest.env.timeout(100 * MS, guest.enter(80)).await.is_err()
+    };
+    let (waits, has_given_up) = tokio::join!(join_all((0..50).map(steady)), impatient);
+    assert!(has_given_up && waits.iter().all(|it| *it < 2 * SECOND), "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn requests_behind_long_polls_are_not_refused() {
     for guest in [Guest::opaque(MAX_GUEST_CONCURRENCY), Guest::new(GuestActivity::Idle)] {
         let outcomes = join_all((0..384).map(|n| guest.ask_to_sleep(n * MS, 4 * SECOND))).await;
