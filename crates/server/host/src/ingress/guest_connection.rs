@@ -56,6 +56,7 @@ pub struct GuestConnection {
     rest: Rest,
     may_keep: bool,
     may_be_spoilt: bool,
+    is_dated: bool,
     /// Whether the current response is a 2xx. Any other says that no more of the body is wanted.
     is_accepted: bool,
     is_tunnel: bool,
@@ -79,6 +80,7 @@ impl GuestConnection {
             rest,
             may_keep: true,
             may_be_spoilt: false,
+            is_dated: false,
             is_accepted: false,
             is_tunnel: false,
             upload: None,
@@ -92,6 +94,12 @@ impl GuestConnection {
     /// or be about to close after an error without having said so.
     pub fn may_be_spoilt(&self) -> bool {
         self.may_be_spoilt
+    }
+
+    /// Whether its server has shown that it expects a connection to end with no request, as any kept one does.
+    /// A few lines on a socket may say that they keep connections, but fail at the first empty one.
+    pub fn bears_empty_connections(&self) -> bool {
+        self.may_keep && self.is_dated
     }
 
     /// Returns a function that tells whether the guest has yet to read any of the current request.
@@ -148,7 +156,7 @@ impl GuestConnection {
                 break head;
             }
         };
-        (self.rest, self.may_keep) = (head.rest, head.may_keep);
+        (self.rest, self.may_keep, self.is_dated) = (head.rest, head.may_keep, head.is_dated);
         self.may_be_spoilt |= framing != Framing::Length(0) || head.status >= 400;
         self.is_accepted = (200..300).contains(&head.status);
         if !self.is_accepted && self.upload.is_some() {

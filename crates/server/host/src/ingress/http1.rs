@@ -106,6 +106,8 @@ pub struct Head {
     pub rest: Rest,
     /// Whether the connection may carry another request afterwards.
     pub may_keep: bool,
+    /// Whether it has a `Date`, which HTTP's libraries send, and a few lines on a socket do not.
+    pub is_dated: bool,
     /// Present if it switches protocols, and true if that is to a WebSocket.
     pub switches: Option<bool>,
 }
@@ -123,6 +125,7 @@ impl Head {
             }
             let rest = head.body(is_for_head)?;
             let may_keep = !head.is_http_10 && !head.lists("connection", "close");
+            let is_dated = head.items("date").next().is_some();
             let switches = (head.status == 101)
                 .then(|| head.lists("upgrade", "websocket") && head.lists("connection", "upgrade"));
             return Ok(Some(Self {
@@ -130,6 +133,7 @@ impl Head {
                 status,
                 rest,
                 may_keep,
+                is_dated,
                 switches,
             }));
         }

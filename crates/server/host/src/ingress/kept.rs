@@ -82,7 +82,8 @@ impl KeptConnections {
 
     /// Takes back a connection whose response has ended, unless it is unfit for another request.
     pub fn put(&self, env: &Env, permit: &Permit, kind: Kind, connection: GuestConnection) {
-        if kind.is_private() && kind.protocol == Protocol::Http1 {
+        let is_http1 = kind.protocol == Protocol::Http1;
+        if kind.is_private() && is_http1 && connection.bears_empty_connections() {
             permit.guest().open_ahead(kind.port);
         }
         // A balancer that hosts have not been told of may bring many clients on one connection.

@@ -88,3 +88,25 @@ async fn a_client_that_never_rests_does_not_keep_others_from_a_server_with_one_t
         () = asking => {}
     }
 }
+
+/// It counts its connections, and fails at one that has no request.
+const BARE_SOCKET: &str = r"
+import itertools, socket
+listener = socket.create_server(('', 8080))
+for count in itertools.count():
+    with listener.accept()[0] as connection:
+        path = connection.recv(65536).split()[1]
+        connection.sendall(b'HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\n%04d' % count)
+";
+
+#[tokio::test]
+async fn a_server_on_a_bare_socket_gets_no_connection_without_a_request() {
+    let lab = Lab::with_linux(1).await;
+    lab.create_linux("vole", "").await;
+    serve(&lab, "vole", BARE_SOCKET).await;
+    let mut counts: Vec<u32> = Vec::new();
+    for _ in 0..20 {
+        counts.push(text(&newcomer(&lab, 0), to_vole(Method::GET, "/")).await.parse().unwrap());
+    }
+    assert!(counts.windows(2).all(|pair| pair[1] == pair[0] + 1), "{counts:?}");
+}
