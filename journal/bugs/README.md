@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 732: 701 fixed, 17 open, 2 assumed, 12 limit.
+There are 736: 704 fixed, 18 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -769,3 +769,7 @@ There are 732: 701 fixed, 17 open, 2 assumed, 12 limit.
 | P2100 | [A program that pip had installed was not found](P2100-installed-tool-is-not-found.md) | fixed |  |
 | P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
 | P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |
+| P2200 | [A connection that was opened ahead ended a server on a bare socket](P2200-empty-connection-ends-a-bare-server.md) | fixed |  |
+| P2201 | [One client that hung up starved a guest's steady clients](P2201-one-hang-up-starves-steady-clients.md) | fixed |  |
+| P2202 | [A server that waited for seconds had requests refused while its guest was busy and short of a core](P2202-long-waits-are-refused-beside-a-build.md) | fixed |  |
+| P2203 | [A server with many short waits has requests refused while its guest is busy with other work](P2203-short-waits-are-refused-beside-a-build.md) | open |  |

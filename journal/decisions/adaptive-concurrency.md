@@ -15,6 +15,8 @@ The bound of 128 stays, for what long polls take in memory and connections. Prob
 | Tried | What happened |
 | --- | --- |
 | Exempt requests after 250 ms of CPU with no answer | Threads that take turns all answer at the end, so the limit ran away to 128. Answers now save up credit. |
+| Every answer earns that credit | A few answers a second hid a build, and a server that only waited had half its requests refused ([P2202](../bugs/P2202-long-waits-are-refused-beside-a-build.md)). [Short waits still do](../bugs/P2203-short-waits-are-refused-beside-a-build.md). |
+| The newest first until none waits | One client that hung up starved a hundred steady ones ([P2201](../bugs/P2201-one-hang-up-starves-steady-clients.md)). |
 | Count the answers of the last 250 ms | The same threads answer in batches, and each batch raised the limit by four. The span is now two latencies at least. |
 | Twice the best latency, by the clock | After a real outage the first requests took 4 to 14 s, so guests were still flooded. This is the first version below. |
 | The same in the guest's CPU time | Better, but the first requests after a thaw cost up to four times the usual. So a guest that is short of a core is also held to 1 s of waiting. |

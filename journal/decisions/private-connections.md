@@ -44,4 +44,6 @@ and 21.9 and 24.3 ms with it. Those were 200 requests each, in turn, on a very b
 To trust every server with a spare was simpler. But a POST that crosses a server's close of an idle connection can only get 502, and a server with one thread would keep clients inside the guest
 waiting. So a port first passes a trial that risks no request.
 
+The trial itself ended [a server on a bare socket](../bugs/P2200-empty-connection-ends-a-bare-server.md). So only a server whose answers allow keep-alive and have a `Date` is tried.
+
 A spare is not kept through a pause, and the agent has none. It would have to be opened just before the capture, since servers drop idle connections. A prototype saved a hot wake 2.5 ms that way.

@@ -55,6 +55,8 @@ pub struct GuestLimit {
     /// the answers since that time was last read.
     cpu_allowance: Option<Duration>,
     cpu_credit: Duration,
+    /// The last two times that the guest was found busy with something else, oldest first.
+    found_busy: [Instant; 2],
     next_look: Instant,
     look_interval: Duration,
 }
@@ -103,6 +105,7 @@ impl GuestLimit {
             silent_since: Instant::default(),
             cpu_allowance: None,
             cpu_credit: Duration::ZERO,
+            found_busy: Default::default(),
             next_look: Instant::default(),
             look_interval: GUEST_LOOK_INTERVALS.start,
         }
@@ -144,10 +147,15 @@ impl GuestLimit {
             self.counted.extract_if(..at, |it| it.stage == Stage::Abandoned).for_each(drop);
         }
         self.depart(1, now);
-        (self.silent_since, self.cpu_credit) = (now, self.cpu_credit + WORK_AHEAD);
+        self.silent_since = now;
         if self.counted.is_empty() {
             self.cpu_allowance = None;
         }
+        // A request that has outlasted two such findings only waited. Its answer must not hide the other work.
+        if latency > now - self.found_busy[0] {
+            return;
+        }
+        self.cpu_credit += WORK_AHEAD;
         self.round.answers += 1;
         self.round.total_latency += latency;
         if self.round.answers as usize >= self.least.max(self.counted.len()) {
@@ -188,6 +196,9 @@ impl GuestLimit {
             !is_exempt
         });
         self.depart(2 * exempted, now);
+        if is_busy_otherwise {
+            self.found_busy = [self.found_busy[1], now];
+        }
         if is_busy_otherwise || is_stuck {
             // These requests are slower than any that the best latency was taken from.
             (self.best_latency, self.last_latency) = Default::default();

@@ -185,6 +185,29 @@ async fn a_server_that_sleeps_soon_has_all_its_requests_at_once_even_beside_a_bu
     }
 }
 
+/// The longest wait of requests that sleep for about `time`, one in each `gap`, in a guest that is busy with other work.
+async fn longest_wait_beside_a_build(parts: u32, gap: Duration, time: Duration) -> Duration {
+    let guest = Guest { parts: parts.into(), ..Guest::new(GuestActivity::Busy) };
+    let quick = join_all((0..20).map(|n| guest.ask_to_sleep(n * 40 * MS, 10 * MS)));
+    let takes = |n: u32| time * (90 + n * n % 21) / 100;
+    let slow = join_all((0..1000).map(|n| guest.ask_to_sleep(SECOND + n * gap, takes(n))));
+    longest(&tokio::join!(quick, slow).1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_to_long_waits_do_not_hide_a_build_in_a_guest_that_is_short_of_a_core() {
+    for (parts, gap_ms, seconds) in [(2, 125, 3), (2, 250, 12), (4, 125, 8), (4, 500, 20)] {
+        let waited = longest_wait_beside_a_build(parts, gap_ms * MS, seconds * SECOND).await;
+        assert!(waited < 2 * SECOND, "one of {seconds} s waited {waited:?}, with {parts} parts");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is served")]
+async fn known_bug_many_short_waits_beside_a_build_are_all_served() {
+    longest_wait_beside_a_build(1, 25 * MS, 400 * MS).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn of_a_burst_all_that_fits_in_the_deadline_is_served_and_the_rest_is_refused_early() {
     let guest = Guest::opaque(1);
