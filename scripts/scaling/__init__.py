@@ -4,6 +4,7 @@
     bucket, hosts, load        the three roles, each a `role.Role` that does its part by the clock
     processes, network         how a role starts, stops and cuts off its programs
     results, targets, report   the roles' files joined, judged and printed
+    job, notices, roll         a whole run unattended, and what the computers wait for of each other
     box                        all the roles on one computer
     watch                      how fast news spreads, and what an idle host costs
 """

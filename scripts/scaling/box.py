@@ -12,8 +12,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import network, processes, report, schedule, watch
-from .fleet import TRAFFIC, Fleet, derive_secrets, requests_per_s
+from . import job, network, processes, report, schedule, watch
+from .fleet import Fleet, derive_secrets, requests_per_s
 from .role import PATIENCE_S, free_gb, say
 
 # At the peak one core carries about 208 requests a second, with the bucket and the generator. A fault
@@ -86,46 +86,27 @@ class Box:
             for command in (f"addr add {me}/16 dev eth0", "link set eth0 up", "link set lo up"):
                 network.ip(f"netns exec {me} ip {command}")
 
-    def flags(self):
-        args, lists = self.args, ("buckets", "computers", "generators")
-        flags = [f"--{name}={','.join(getattr(self.fleet, name))}" for name in lists]
-        for name in ("hosts", "machines_per_host", "traffic", "zones", "guest", "load", "binary", "roost_test", "dir"):
-            flags.append(f"--{name.replace('_', '-')}={getattr(args, name)}")
-        # Here the caches share one disk, of which each role would take most.
-        flags.append(f"--cache-mib={args.cache_mib or max(128, 3 * args.machines_per_host)}")
-        flags += [f"--at-once={args.at_once}"] if args.at_once else []
-        flags += [f"--host-arg={it}" for it in args.host_arg]
-        flags += [f"--bucket-arg={it}" for it in args.bucket_arg]
-        flags += [f"--host-cores={','.join(map(str, args.host_cores))}"] if args.host_cores else []
-        return flags + (["--spread"] if args.spread else [])
-
-    def roles(self, *schedule_flags):
+    def run_jobs(self):
         """Runs the same command on every computer, and waits for them all."""
-        roles, logs = {}, {me: self.args.dir / f"{me}.log" for me in self.fleet.everyone}
-        for me in self.fleet.everyone:
-            command = ["nsenter", f"--net=/run/netns/{me}", sys.executable, sys.argv[0], "run"]
-            command += [f"--me={me}", f"--scratch={self.scratch / me}", *self.flags()]
+        args, fleet = self.args, self.fleet
+        # Here the caches share one disk, of which each role would take most.
+        args.cache_mib = args.cache_mib or max(128, 3 * args.machines_per_host)
+        flags = [f"--names={','.join(fleet.everyone)}", f"--count={len(fleet.everyone)}", "--keep"]
+        flags += [f"--buckets={len(fleet.buckets)}", f"--generators={len(fleet.generators)}"]
+        flags += [f"--phases={args.phases}", f"--demand={args.demand}", *job.fleet_flags(args)]
+        jobs, logs = {}, {me: args.dir / f"{me}.log" for me in fleet.everyone}
+        for index, me in enumerate(fleet.everyone):
+            command = ["nsenter", f"--net=/run/netns/{me}", sys.executable, sys.argv[0], "job", *flags]
             with open(logs[me], "a") as log:
-                roles[me] = subprocess.Popen([*command, *schedule_flags], stdout=log, stderr=log)
+                own = [f"--index={index}", f"--scratch={self.scratch / me}"]
+                jobs[me] = subprocess.Popen([*command, *own], stdout=log, stderr=log)
         while True:
-            codes = {me: role.poll() for me, role in roles.items()}
-            if failed := [me for me, code in codes.items() if code]:
+            codes = {me: it.poll() for me, it in jobs.items()}
+            if failed := [me for me, code in codes.items() if code not in (None, 0, job.MISSED)]:
                 raise SystemExit(f"{failed[0]} failed:\n{logs[failed[0]].read_text()[-2000:]}")
             if None not in codes.values():
                 return
-            if not schedule_flags:
-                self.check_programs()
             time.sleep(0.2)
-
-    def check_programs(self):
-        for record in self.scratch.glob("*/[!.]*.pid"):
-            program = processes.Program(record.parent, record.stem)
-            if program.name != "role" and not program.pid():
-                raise SystemExit(f"{program.name} has ended: {program.last_words()}")
-
-    def is_loaded(self):
-        self.check_programs()
-        return all((self.scratch / it / "timeline.jsonl").exists() for it in self.fleet.generators)
 
     def replicas_agree(self):
         reading = asyncio.run(watch.read_replicas(list(map(watch.Server, self.fleet.addresses()))))
@@ -140,14 +121,8 @@ class Box:
             old.unlink()
         self.connect()
         try:
-            self.roles()
-            say("the hosts are up")
-            if not processes.wait_until(self.is_loaded, PATIENCE_S, 0.5):
-                raise SystemExit(f"the load's machines were not made in {PATIENCE_S} s")
-            say(f"the load has begun. To see the phases so far: scripts/scale report {args.dir}")
-            warm_up_s = TRAFFIC[args.traffic].warm_up_s + schedule.CALM_S
-            start = round(time.time() + warm_up_s / min(1, args.load))
-            self.roles(f"--start={start}", f"--phases={args.phases},audit")
+            say(f"To see the phases so far: scripts/scale report {args.dir}")
+            self.run_jobs()
             misses = report.table(args.dir, args.demand)
             if args.demand != "safety" and not misses:
                 is_agreed = processes.wait_until(self.replicas_agree, PATIENCE_S, 1)

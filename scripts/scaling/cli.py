@@ -4,16 +4,14 @@ import argparse
 import asyncio
 import os
 import resource
-import shutil
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from . import box, bucket, hosts, load, network, processes, report, role, schedule, targets, watch
+from . import box, bucket, hosts, job, load, processes, report, role, schedule, targets, watch
 from .fleet import TRAFFIC, Fleet, derive_secrets, resolve
-
-MARKER = "made-by-scale"
+from .role import MARKER
 
 
 def listed(text):
@@ -59,10 +57,7 @@ def run_status(args):
 def run_stop(args):
     if not (args.scratch / MARKER).exists():
         raise SystemExit(f"no role has run in {args.scratch}")
-    role.end_schedule(args.scratch)
-    processes.kill([processes.Program(args.scratch, it.stem) for it in args.scratch.glob("*.pid")])
-    network.remove()
-    shutil.rmtree(args.scratch)
+    role.stop(args.scratch)
 
 
 def run_report(args):
@@ -81,7 +76,7 @@ def run_watch(args):
 
 
 def fleet_flags(flag, size, machines_per_host):
-    """What `box` passes on to each `run`."""
+    """What `box` passes on to each `job`, and that to `run`."""
     flag("--hosts", type=int, default=size, help="in the whole fleet")
     flag("--machines-per-host", type=int, default=machines_per_host, help="it gets half as many slots again")
     flag("--traffic", choices=TRAFFIC, default="reference", help="a machine is asked every 6 s, or every 40")
@@ -110,6 +105,18 @@ def main():
         added.set_defaults(run=run)
         return added.add_argument
 
+    flag = command("job", job.run, "do this computer's part of a whole run, from the start to the report")
+    flag("--index", type=int, required=True, help="of this computer, from 0")
+    flag("--count", type=int, required=True, help="of the computers")
+    flag("--names", required=True, help="theirs, as A,B,C, or as a pattern in which {} stands for the index")
+    flag("--buckets", type=int, help="so many of the first run the bucket; by default a quarter")
+    flag("--generators", type=int, help="so many of the last make the load; by default a seventh")
+    flag("--scratch", type=absolute, required=True, help="a new directory, for data and whole logs")
+    flag("--phases", default="proof", help=phases)
+    flag("--demand", choices=targets.LEVELS, default="targets", help="fail on a miss up to this level")
+    flag("--keep", action="store_true", help="leave the programs and their data, for `stop` to remove")
+    fleet_flags(flag, 400, 450)
+
     flag = command("run", run_role, "start this computer's programs if need be, and do its part of a schedule")
     flag("--me", required=True, help="this computer, as it is in one of the three lists")
     flag("--buckets", type=listed, required=True, help="the computers for the bucket, as A,B,C")
@@ -118,6 +125,7 @@ def main():
     flag("--scratch", type=absolute, required=True, help="a new directory, for data and whole logs")
     flag("--start", type=int, help="when the first phase begins, in Unix seconds")
     flag("--phases", default="", help=phases)
+    flag("--most-bytes", type=int, default=1 << 20, help="detail is left out of the results to keep to this")
     fleet_flags(flag, 400, 450)
 
     flag = command("status", run_status, "say in one line how this computer's programs are doing")

@@ -79,11 +79,11 @@ def derive_secrets():
         os.environ[name] = hashlib.sha256(f"{name} {secret}".encode()).hexdigest()[:40]
 
 
-def get(address, path, timeout_s=1.5):
+def get(address, path, timeout_s=1.5, token=None):
     """The body of a successful answer, or None."""
     connection = http.client.HTTPConnection(address, timeout=timeout_s)
     try:
-        connection.request("GET", path, headers={"Host": "api"})
+        connection.request("GET", path, headers={"Host": "api"} | ({"Authorization": f"Bearer {token}"} if token else {}))
         answer = connection.getresponse()
         return answer.read() if answer.status == 200 else None
     except (OSError, http.client.HTTPException):

@@ -1,8 +1,10 @@
 """The role of a computer with hosts."""
 
 import collections
+import concurrent.futures
 import contextlib
 import os
+import random
 import re
 import shutil
 import signal
@@ -12,10 +14,11 @@ import threading
 import time
 from pathlib import Path
 
-from . import network, processes
-from .fleet import FIRST_PEER_PORT, FIRST_PORT, get, urls
+from . import network, notices, processes
+from .fleet import FIRST_PEER_PORT, FIRST_PORT, get, resolve, urls
 from .processes import Program
-from .role import PATIENCE_S, Role, sleep_until
+from .role import PATIENCE_S, Role
+from .roll import Roll
 
 # Histograms are most of the text, and the generators measure waits better.
 SERIES = re.compile(r"^((?:roost|process)_\w+(?<!_seconds_bucket)(?:{.*})?) (\S+)$", re.MULTILINE)
@@ -24,6 +27,8 @@ NOTABLE = re.compile(r"leases_|lease_lapses|guests_lost|resign|reclaim|stalls")
 # The caches may take this share of the disk that is free at first.
 CACHE_SHARE, MOST_CACHE_MIB = 0.75, 4096
 DEFAULT_SLOTS = 1000
+# The generators need two samples to notice that a host is leaving.
+LINGER_S = 4
 
 
 class Hosts(Role):
@@ -35,11 +40,21 @@ class Hosts(Role):
         # The lock is for the hosts that are meant to be down, which the sampler must not restart.
         self.down, self.lock, self.totals = set(), threading.Lock(), {}
         self.results |= {"notable": [], "left_in_s": []}
+        self.roll, self.withholding = Roll(self.fleet, self.args.me), None
+        if self.phases:
+            pages = {"/roll": lambda: self.roll.progress, "/withheld": self.lately_withheld}
+            notices.serve(self.args.me, notices.ROLE_PORT, pages)
         network.prepare(self.args.me)
         if missing := [host for host in mine if not self.hosts[host].pid()]:
             buckets = self.fleet.bucket_addresses()
             self.wait_for("the bucket", lambda: all(get(it, "/_stats") for it in buckets))
             self.start(missing, self.new_command() if len(missing) == len(mine) else None)
+
+    def lately_withheld(self):
+        """The percentage of the last 10 s. A computer that is being made slow has lost all."""
+        each = [it["withheld"] for it in self.results["samples"][-5:]]
+        is_made_slow = self.withholding and self.withholding.is_alive()
+        return {"percent": 100 if is_made_slow else sum(each) / max(len(each), 1)}
 
     def new_command(self, ride_out_s=None):
         """What the hosts run until the next `restart`. It has its own copy of the binary, so that a
@@ -56,6 +71,7 @@ class Hosts(Role):
         return [
             *(binary, "host", "--bucket", "s3://roost", "--bucket-endpoint", endpoints),
             *([] if any("--slots" in it for it in self.args.host_arg) else ["--slots", slots]),
+            *([] if any("--linger-s" in it for it in self.args.host_arg) else ["--linger-s", LINGER_S]),
             *("--cache-mib", self.args.cache_mib or size.read_text(), *self.args.host_arg),
             *(["--ride-out-s", ride_out_s] if ride_out_s else []),
         ]
@@ -108,8 +124,15 @@ class Hosts(Role):
             for program in victims.values():
                 program.signal(signal.SIGKILL)
         elif phase.kind == "roll":
-            for host in victims:
-                threading.Thread(target=self.restart_in_turn, args=(phase, host), daemon=True).start()
+            def restart(hosts):
+                with concurrent.futures.ThreadPoolExecutor(len(hosts)) as pool:
+                    list(pool.map(lambda host: self.restart(phase, host), hosts))
+
+            threading.Thread(target=self.roll.run, args=(phase, restart), daemon=True).start()
+        elif phase.kind == "slow" and victims:
+            self.withholding = threading.Thread(target=self.withhold, args=(phase,))
+            self.is_released = threading.Event()
+            self.withholding.start()
         elif phase.kind == "starve" and victims:
             cores = self.cores[-phase.settings["cores"] :]
             loops = "(while :; do :; done) & " * (phase.settings["loops"] * len(cores)) + "wait"
@@ -127,19 +150,39 @@ class Hosts(Role):
             self.start(victims)
         elif phase.kind == "restart":
             self.start(victims, self.new_command(phase.settings["ride-out"]))
+        elif phase.kind == "slow" and victims:
+            self.is_released.set()
+            self.withholding.join()
         elif phase.kind == "starve" and victims:
             processes.kill([self.loops])
             processes.pin(self.programs, self.cores)
 
-    def restart_in_turn(self, phase, host):
-        sleep_until(phase.turn(host))
+    def withhold(self, phase):
+        """As a hypervisor does. Meanwhile this kernel acknowledges nothing to the other hosts."""
+        others = [f"to {resolve(it)}" for it in self.fleet.computers if it != self.args.me]
+
+        def pause(name):
+            return self.is_released.wait(phase.settings[name] / 1e3 * random.uniform(0.5, 1.5))
+
+        while not pause("runs-ms"):
+            try:
+                network.drop(others)
+                processes.freeze(self.programs)
+                pause("withheld-ms")
+            finally:
+                network.heal()
+                processes.send(processes.families(self.programs), signal.SIGCONT)
+
+    def restart(self, phase, host):
+        began = time.time()
         with self.lock:
             self.down.add(host)
         self.hosts[host].signal(signal.SIGTERM)
         if not processes.wait_until(lambda: not self.hosts[host].pid(), PATIENCE_S):
             return self.trouble(f"host-{host} did not leave")
-        self.results["left_in_s"].append([phase.at, round(time.time() - phase.turn(host), 1)])
+        self.results["left_in_s"].append([phase.at, round(time.time() - began, 1)])
         self.start([host])
+        processes.wait_until(lambda: get(self.fleet.address(host), "/healthz"), PATIENCE_S, 0.2)
 
     def wipe(self, hosts):
         """Deleting gigabytes takes seconds, which are not the fleet's."""

@@ -16,7 +16,7 @@ import threading
 import time
 import zlib
 
-from . import attached, processes
+from . import attached, notices, processes
 from .fleet import get, urls
 from .processes import Program
 from .role import PATIENCE_S, Role, sleep_until
@@ -33,6 +33,8 @@ EVIDENCE_BYTES = 300_000
 # The image that the generator expects its Linux servers to run in.
 IMAGE = "reference-load"
 ATTACHED_COMMANDS = 8
+# A computer is sound while its hypervisor withholds less than this percentage of its time.
+LITTLE_WITHHELD = 5
 WRITTEN_AT = re.compile(rb'"at":(\d+)')
 
 
@@ -118,7 +120,6 @@ class Load(Role):
             with self.lock:
                 self.leave_out(self.out_of_service | set(phase.victims))
         elif phase.kind == "roll":
-            threading.Thread(target=self.leave_out_in_turn, args=(phase,), daemon=True).start()
             for number in range(ATTACHED_COMMANDS if self.args.guest != "probe" else 0):
                 threading.Thread(target=self.stay_attached, args=(phase, number), daemon=True).start()
         elif phase.kind == "burst":
@@ -133,12 +134,6 @@ class Load(Role):
             self.generator.signal(signal.SIGUSR1)
             processes.wait_until(lambda: not self.generator.pid(), PATIENCE_S, 0.2)
 
-    def leave_out_in_turn(self, phase):
-        for host in phase.victims:
-            sleep_until(phase.turn(host) - self.LEAD_S)
-            with self.lock:
-                self.leave_out(self.out_of_service | {host})
-
     def stay_attached(self, phase, number):
         """The outcome is a failure until the command has ended well."""
         name = f"attached-{phase.at}-{number}"
@@ -146,20 +141,30 @@ class Load(Role):
         hosts = urls(self.fleet.addresses())
         outcome[1] = attached.follow(self.args.binary, hosts, IMAGE, name, phase.end - phase.at)
 
-    def take_back_the_healthy(self):
-        """A host that is about to be lost is healthy too, and must stay out."""
+    def check_health(self):
+        """Takes hosts back once they are healthy. One that is about to be lost is too, and must stay out.
+
+        In a schedule with a roll or a slow computer, it also leaves out those that are not, unless
+        that would be most. Other faults are measured without that help.
+        """
         now, losses = time.time(), [it for it in self.phases if it.kind == "lose"]
         doomed = {host for it in losses if it.at - 5 <= now < it.end for host in it.victims}
-        for roll in (it for it in self.phases if it.kind == "roll"):
-            doomed |= {host for host in roll.victims if abs(roll.turn(host) - now) < 5}
-        hosts = list(self.out_of_service - doomed)
+        checks_all = any(it.kind in ("slow", "roll") for it in self.phases)
+        checks_all &= self.phases[self.phase_before(now)].kind in ("steady", "burst", "lose", "slow", "roll")
+        hosts = list((set(range(self.fleet.size)) if checks_all else self.out_of_service) - doomed)
         checks = self.pool.map(is_healthy, map(self.fleet.address, hosts))
-        if healthy := {host for host, check in zip(hosts, checks) if check}:
-            with self.lock:
-                self.leave_out(self.out_of_service - healthy)
+        healthy = {host for host, check in zip(hosts, checks) if check}
+        with self.lock:
+            left_out = self.out_of_service - healthy
+            if 2 * len(healthy) > len(hosts):
+                left_out |= set(hosts) - healthy
+            if left_out != self.out_of_service:
+                self.leave_out(left_out)
 
     def sample(self):
-        self.take_back_the_healthy()
+        self.check_health()
+        pages = self.pool.map(lambda it: notices.read(it, notices.ROLE_PORT, "/withheld"), self.fleet.computers)
+        self.sound = {it for it, page in zip(self.fleet.computers, pages) if page.get("percent", 100) < LITTLE_WITHHELD}
         if not self.generator.pid() and not self.may_end:
             self.may_end = True
             self.trouble(f"the generator has ended: {self.generator.last_words()}")
@@ -203,6 +208,10 @@ class Load(Role):
                 self.evidence_bytes += len(packed + self.evidence.flush(zlib.Z_SYNC_FLUSH))
 
     def add_waits(self, second, name, waits):
+        if name.startswith("way:"):
+            entry, _, host = name.removeprefix("way:").partition(" host-")
+            ends = (self.results["names"].get(entry), int(host) if host else None)
+            name = "way:sound" if all(self.fleet.computer_of.get(it) in self.sound for it in ends) else "way:withheld"
         name, _, owner = name.partition("@")
         owner = int(owner.removeprefix("host-")) if owner else None
         figures = self.results["seconds"][second]

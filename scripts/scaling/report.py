@@ -63,8 +63,10 @@ def rig(it):
     free_gb = min((sample["free_gb"] for role in roles for sample in it.samples(role)), default=0)
     late = targets.time(it.ms(0.99, "all", "generator:late"))
     behind = targets.time(it.ms(1, "all", "generator:checker"))
+    withheld = sorted(map(it.withheld, it.files))
     return (
-        f"Busy: {', '.join(map(busy, roles))}. Sent late, p99: {late}. "
+        f"Busy: {', '.join(map(busy, roles))}. "
+        f"Withheld: {withheld[len(withheld) // 2]:.0f}% at the median, {withheld[-1]:.0f}% at most. Sent late, p99: {late}. "
         f"Checked late, at most: {behind}. Least disk: {free_gb} GB."
     )
 
@@ -72,7 +74,7 @@ def rig(it):
 def detail(directory, number):
     it = Run(directory).phases[number]
     print(f"{it.phase}, from {it.phase.at}. Harmed: {it.phase.victims[:50]}")
-    for part in (timeline, waits, counters, computers, notable, logs, traces):
+    for part in (timeline, waits, counters, computers, notable, warnings, logs, traces):
         print(f"\n== {part.__name__}")
         print(*part(it), sep="\n")
 
@@ -139,6 +141,7 @@ def computers(it):
         sent_mb = sum(sample.get("counters", {}).get("bytes_out", 0) for sample in samples) / 1e6
         yield (
             f"{file['role']} {file['me']}: {sum(busy) / len(busy):.0f}% busy, at most {max(busy)}; "
+            f"{it.withheld(file):.0f}% withheld; "
             f"{sum(resent)} segments resent, {sum(lost)} datagrams lost"
             + (f", {sent_mb:,.0f} MB read" if sent_mb else "")
         )
@@ -151,6 +154,14 @@ def notable(it):
         yield f"{second - at:4} s host-{host} {rises}"
     for second, host, count, machine, _ in sorted(it.lost_on_the_living())[:50]:
         yield f"{second - at:4} s {host} last answered for {count} that went back, such as {machine}"
+
+
+def warnings(it):
+    """Those of the three computers that had most. The first phase has the set-up's too."""
+    since, until = it.phase.at if it.number else 0, it.phase.until
+    each = [[line for line in file.get("warnings", []) if since < line[0] <= until] for file in it.files]
+    for lines in sorted(each, key=len, reverse=True)[:3]:
+        yield from (f"{at - it.phase.at:4} s {name}: {line}" for at, name, line in lines[:200])
 
 
 def logs(it):

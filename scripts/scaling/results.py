@@ -123,6 +123,11 @@ class Figures:
         counters = self.counters("hosts", start, end).items()
         return round(sum(it for key, it in counters if key.partition("{")[0] == name))
 
+    def withheld(self, file):
+        """The percentage of a computer's time that its hypervisor took."""
+        each = [it.get("withheld", 0) for it in file["samples"] if self.phase.at < it["at"] <= self.phase.until]
+        return sum(each) / max(len(each), 1)
+
     def noted(self, role, name):
         """What the roles noted under this name about this phase."""
         return [it for file in self.of(role) for at, it in file[name] if at == self.phase.at]

@@ -14,10 +14,11 @@ import time
 import traceback
 from pathlib import Path
 
-from . import processes
+from . import network, processes
 from .fleet import requests_per_s
 from .processes import Program
 
+MARKER = "made-by-scale"
 SAMPLE_EVERY_S = 2
 SAVE_EVERY_S = 10
 # How long the roles wait for each other's programs to come up.
@@ -26,6 +27,10 @@ PATIENCE_S = 900
 LOG_BYTES = 128 << 10
 # In each phase, so many kinds of line are counted, and so many of each kind are kept whole.
 LOG_KINDS, LOG_EXAMPLES = 40, 4
+# In each sample, one warning of each kind is kept whole, up to so many in a schedule.
+WARNINGS = 5000
+# The hosts' counters that the report's table needs, and those that tell of a slow host.
+NEEDED = re.compile(r"lease|guests_lost|resign|reclaim|rows_written|cold_wake_used|peer_dials|shed")
 VARIABLE = re.compile(r"(?<!\S)[^\s\d]*\d\S*")
 
 
@@ -61,6 +66,7 @@ class Role:
             "samples": [],
             "logs": [{} for _ in phases],
             "troubles": [],
+            "warnings": [],
         }
 
     def up(self):
@@ -99,6 +105,10 @@ class Role:
         if time.time() > self.phases[0].at:
             raise SystemExit("this computer was not ready by --start")
         self.log_offsets = {it: it.log.stat().st_size for it in self.programs}
+        for program in self.programs:
+            with open(program.log, "rb") as log:
+                log.seek(max(0, self.log_offsets[program] - LOG_BYTES))
+                self.keep_warnings(round(time.time()), program, log.read(LOG_BYTES).decode(errors="replace").splitlines())
         sampler = threading.Thread(target=self.keep_sampling)
         sampler.start()
         try:
@@ -136,37 +146,48 @@ class Role:
                 self.trouble(traceback.format_exc())
 
     def save(self, at):
-        content = json.dumps(self.results | {"saved_at": at}, separators=(",", ":"))
-        path = self.args.dir / f"{self.phases[0].at}-{self.args.me}.json.gz"
-        processes.replace(path, gzip.compress(content.encode(), 6))
+        for results in abridgements(self.results | {"saved_at": at}):
+            content = gzip.compress(json.dumps(results, separators=(",", ":")).encode(), 6)
+            if len(content) <= self.args.most_bytes:
+                break
+        else:
+            self.trouble(f"the results take {len(content):,} bytes even without their detail")
+        processes.replace(self.args.dir / f"{self.phases[0].at}-{self.args.me}.json.gz", content)
 
     def computer(self):
         """Whether the computer itself ran short of anything."""
-        totals, rows = {"ticks": 0, "idle": 0}, Path("/proc/net/snmp").read_text().splitlines()
+        totals, rows = {"ticks": 0, "idle": 0, "steal": 0}, Path("/proc/net/snmp").read_text().splitlines()
         for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
             if name[3:].isdigit() and int(name[3:]) in self.cores:
                 totals["ticks"] += sum(map(int, ticks[:8]))
                 totals["idle"] += int(ticks[3]) + int(ticks[4])
+                totals["steal"] += int(ticks[7])
         for names, values in zip(rows[::2], rows[1::2]):
             if names.startswith(("Tcp:", "Udp:")):
                 totals |= {name: int(it) for name, it in zip(names.split()[1:], values.split()[1:])}
         rises = {name: now - self.kernel_totals.get(name, now) for name, now in totals.items()}
         self.kernel_totals = totals
         return {
-            "busy": round(100 * (rises["ticks"] - rises["idle"]) / max(rises["ticks"], 1)),
+            "busy": round(100 * (rises["ticks"] - rises["idle"] - rises["steal"]) / max(rises["ticks"], 1)),
+            "withheld": round(100 * rises["steal"] / max(rises["ticks"], 1)),
             "resent": rises["RetransSegs"],
             "datagrams_lost": rises["RcvbufErrors"],
             "free_gb": free_gb(self.scratch),
         }
 
+    def phase_before(self, at):
+        """The number of the phase to which a sample that is taken `at` that time belongs."""
+        return max(0, sum(phase.at < at for phase in self.phases) - 1)
+
     def read_logs(self, at):
         """Counts the lines that differ only in their numbers, and keeps the first of each kind."""
-        kinds = self.results["logs"][max(0, sum(phase.at < at for phase in self.phases) - 1)]
+        kinds = self.results["logs"][self.phase_before(at)]
         for program, offset in self.log_offsets.items():
             with open(program.log, "rb") as log:
                 log.seek(offset)
                 lines = log.read(LOG_BYTES).decode(errors="replace").splitlines()
                 self.log_offsets[program] = log.seek(0, os.SEEK_END)
+            self.keep_warnings(at, program, lines)
             for line in lines:
                 kind = VARIABLE.sub("#", line)[:140]
                 if len(kinds) >= LOG_KINDS * (2 if re.search("lease|ERROR|panic", kind) else 1):
@@ -176,9 +197,39 @@ class Role:
                 if len(seen["examples"]) < LOG_EXAMPLES:
                     seen["examples"].append(f"{line[:400]} [{program.name}]")
 
+    def keep_warnings(self, at, program, lines):
+        """A sound host has few, so these are mostly the story of the slow ones."""
+        warnings = {VARIABLE.sub("#", it)[:140]: it for it in reversed(lines) if re.search("WARN|ERROR", it)}
+        kept = self.results["warnings"]
+        kept += [[at, program.name, it[:300]] for it in sorted(warnings.values())][: WARNINGS - len(kept)]
+
+
+def abridgements(results):
+    """The results, and then with less and less detail. Warnings are the last to be thinned."""
+
+    def needed(sample):
+        counters = sample.get("counters", {}).items()
+        return sample | {"counters": {name: it for name, it in counters if NEEDED.search(name)}}
+
+    yield results
+    logs = [{kind: it | {"examples": it["examples"][:1]} for kind, it in kinds.items()} for kinds in results["logs"]]
+    yield (results := results | {"logs": logs, "traces": [{} for _ in logs]})
+    if results["role"] == "hosts":
+        yield (results := results | {"samples": list(map(needed, results["samples"]))})
+    while len(results["warnings"]) > 1:
+        yield (results := results | {"warnings": results["warnings"][::2]})
+
 
 def free_gb(directory):
     return round(shutil.disk_usage(directory).free / 1e9, 1)
+
+
+def stop(scratch):
+    """Ends this computer's programs, and deletes their data."""
+    end_schedule(scratch)
+    processes.kill([Program(scratch, it.stem) for it in scratch.glob("*.pid")])
+    network.remove()
+    shutil.rmtree(scratch)
 
 
 def end_schedule(scratch):

@@ -16,21 +16,27 @@ KINDS = {
     "cut": {"s": 30, "rest": 60, "hosts": "10%", "from": None},
     "split": {"s": 60, "rest": 60},
     "starve": {"s": 60, "rest": 50, "cores": 1, "loops": 8, "from": None},
+    "slow": {"s": 60, "rest": 40, "runs-ms": 300, "withheld-ms": 300, "from": None},
     "wipe": {"s": 1, "rest": 179},
     "restart": {"s": 1, "rest": 89, "ride-out": None},
-    "roll": {"s": 240, "rest": 40},
+    "roll": {"s": 240, "rest": 40, "at-once": None},
     "audit": {"s": 0, "rest": 0},
 }
 NAMED = {
     "table": "steady,freeze,lose,split,starve,freeze:s=90:rest=75,cut,lose:hosts=10%:rest=60,wipe",
     "ride-out": "restart:ride-out=55,steady:s=30,freeze:s=45:rest=50",
     "target": "steady,burst,steady:s=30,lose:zone=0:s=60:rest=90",
+    "proof": "target,steady:s=30,slow,freeze:s=30:rest=45,roll:s=480",
     "linux": "steady:s=600,lose:s=30:rest=60,roll",
 }
 # The targets give a fleet this long to recover, and then its wakes are measured for so long.
 RECOVERY_S, MEASURED_S = 15, 20
 # A burst's forks for each host, and in each second. With 600 hosts that is 32,000, at 5,000 a second.
 FORKS_A_HOST, FORKS_A_HOST_S = 32_000 / 600, 5000 / 600
+# A slow host's machines should answer as quickly as the rest after this long.
+RELIEF_S = 20
+# A rolling restart takes the hosts in so many batches, unless it is told their size.
+BATCHES = 20
 # A fleet is calm if it has been so for this long.
 CALM_S = 10
 
@@ -54,16 +60,13 @@ class Phase:
             "first 10 s": (self.at, min(self.at + 10, self.until)),
             "fault": (self.at, self.end),
             "fault, from 5 s": (self.at + 5, self.end),
+            "fault, from 20 s": (self.at + RELIEF_S, self.end if self.kind == "slow" else self.at),
             "recovered": (recovered, min(recovered + MEASURED_S, self.until)),
             "all": (self.at, self.until),
         }
 
     def kills(self):
         return self.kind in ("lose", "wipe", "restart")
-
-    def turn(self, host):
-        """When a rolling restart comes to this host."""
-        return self.at + (self.end - self.at) * host / len(self.victims)
 
     def __str__(self):
         hosts, seconds = f"{len(self.victims)} of the hosts", self.end - self.at
@@ -76,15 +79,20 @@ class Phase:
             "cut": f"{hosts} cut from their peers for {seconds} s",
             "split": f"an even split for {seconds} s",
             "starve": f"one computer starved of CPU for {seconds} s",
+            "slow": f"one computer's time withheld in bursts for {seconds} s",
             "wipe": "all lost and wiped",
             "restart": "all restarted" + (f" with --ride-out-s {ride_out}" if ride_out else ""),
-            "roll": f"all restarted one after another, in {seconds} s",
+            "roll": f"all restarted, {self.settings.get('at-once')} at a time, within {seconds} s",
             "audit": "the load ends, and every volume is read back",
         }[self.kind]
 
 
+def spelt_out(word):
+    return [it for part in NAMED[word].split(",") for it in spelt_out(part)] if word in NAMED else [word]
+
+
 def parse(text, start, fleet, spread):
-    words = [word for named in text.split(",") for word in NAMED.get(named, named).split(",")]
+    words = [word for named in text.split(",") for word in spelt_out(named)]
     phases, next_computer = [], 0
     for kind, *given in (word.split(":") for word in words if word):
         given = dict(it.partition("=")[::2] for it in given)
@@ -98,6 +106,8 @@ def parse(text, start, fleet, spread):
             settings["forks"] = given.get("forks", round(FORKS_A_HOST * fleet.size))
             settings["per-s"] = max(1, given.get("per-s", round(FORKS_A_HOST_S * fleet.size)))
             settings["s"] = max(1, math.ceil(settings["forks"] / settings["per-s"]))
+        if kind == "roll":
+            settings["at-once"] = max(1, given.get("at-once", math.ceil(fleet.size / BATCHES)))
         first_computer = given.get("from", next_computer) if "from" in settings else 0
         victims = choose(kind, settings, fleet, first_computer, spread)
         if "from" in settings:
@@ -112,7 +122,7 @@ def choose(kind, settings, fleet, first_computer, spread):
     """The hosts that a phase harms. On each computer they are the first so many."""
     if kind in ("wipe", "restart", "roll"):
         return list(range(fleet.size))
-    if kind not in ("lose", "cut", "split", "starve"):
+    if kind not in ("lose", "cut", "split", "starve", "slow"):
         return []
     if (zone := settings.get("zone")) is not None:
         if fleet.zones < 2 or not 0 <= zone < fleet.zones:
@@ -121,7 +131,7 @@ def choose(kind, settings, fleet, first_computer, spread):
     groups = list(fleet.hosts_on.values())
     first_computer %= len(groups)
     groups = groups[first_computer:] + groups[:first_computer]
-    if kind == "starve":
+    if kind in ("starve", "slow"):
         return list(groups[0])
     wanted = settings.get("hosts", "50%")
     count = round(fleet.size * float(wanted[:-1]) / 100) if wanted.endswith("%") else int(wanted)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from .load import CACHED, STRANDED
 from .results import WAKES, Figures
+from .schedule import RELIEF_S
 
 # `safety` holds on any computer, however busy. `limits` hold on any that can carry the load.
 # `targets` are waits, which need computers that do nothing else.
@@ -69,6 +70,8 @@ def every_phase(it):
     yield from leases(it)
     yield from punctuality(it)
     yield from promptness(it)
+    yield Row("wakes that met only sound computers", spread(it, "all", "way:sound"))
+    yield Row("wakes that met one whose time was withheld", spread(it, "all", "way:withheld"))
     never, unplaced = it.count("all", "never", "theirs never"), it.count("all", "unplaced")
     outlasts_retries = phase.kind == "freeze" and phase.end - phase.at > RETRIED_S
     level = None if outlasts_retries else LIMITS
@@ -215,6 +218,14 @@ def starve(it):
     yield Row("starved: all other wakes", spread(it, "fault", *WAKES))
 
 
+def slow(it):
+    yield at_most("its machines that left, p99 of 5 s", it.ms(0.99, "fault", "theirs", "theirs never"), 5000)
+    yield Row("all other wakes", spread(it, "fault", *WAKES))
+    if it.phase.at + RELIEF_S < it.phase.end:
+        yield against_steady(it, "from 20 s on: wakes", 1.2, "fault, from 20 s", *WAKES)
+    yield Row("connections that hosts tried to make", f"{it.rise('roost_peer_dials_total', end=it.phase.end):,}")
+
+
 def wipe(it):
     first_s = it.first_answer_s()
     yield at_most("first answers, 10 s", first_s and first_s * 1e3, PROMISE_MS)
@@ -232,7 +243,7 @@ def wipe(it):
     yield Row("a host's gossip in the worst minute, 100 kB/s", figure, TARGETS, worst <= 100)
 
 
-OWN_ROWS = {rows.__name__: rows for rows in (steady, burst, freeze, split, cut, lose, roll, starve, wipe)}
+OWN_ROWS = {rows.__name__: rows for rows in (steady, burst, freeze, split, cut, lose, roll, starve, slow, wipe)}
 
 
 def of_phase(it):

@@ -187,7 +187,8 @@ impl Worker {
 /// Each request is in one series of waits: by its wake, unless it wrote a volume, found its machine
 /// on another host than before, or was never served. Those last two name the host that the machine
 /// had, after an `@`. The other series have a prefix, but for `stranded`, which counts again
-/// those that were never served although they wrote no volume.
+/// those that were never served although they wrote no volume. Each wake is also in a `way`, which
+/// names the address at which it entered and the host that answered.
 ///
 /// A request to a machine with a volume may wait for the bucket inside the guest, long after it was
 /// delivered. The series that this may affect are kept apart, by a `+volume`.
@@ -229,6 +230,10 @@ fn note(
         Wake::Boot => "boot",
     };
     timeline.note(due, series, success.done - due);
+    if success.wake != Wake::None {
+        let (entry, host) = (&success.entry, success.answer.host().unwrap_or_default());
+        timeline.note(due, &format!("way:{entry} {host}"), success.done - due);
+    }
     timeline.note(success.sent, &format!("attempt:served{volume}"), success.done - success.sent);
     timeline.note(success.done, "count:answered", Duration::ZERO);
     if success.wake == Wake::Boot {
