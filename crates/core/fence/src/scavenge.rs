@@ -163,7 +163,7 @@ impl Fence {
         for life in lives.iter().filter(|life| intents.binary_search(life).is_err()) {
             self.sweep(life).await?;
         }
-        if is_pool(log.name()) && objects.iter().any(is_side_pack) {
+        if is_pool(log.name()) && (is_alive || last.is_some()) {
             self.expire_pool(&log, objects.len()).await?;
         }
         if is_alive { Ok(()) } else { self.expire_import(objects).await }

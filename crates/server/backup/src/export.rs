@@ -123,6 +123,7 @@ impl Source {
             // These are read last, so that every machine's project and secrets are among them.
             let read = async || Ok(Documents::read(self, &self.fence, &self.bucket).await?);
             documents = crate::retried(read).await.context("cannot read the fleet's projects")?;
+            documents.drop_stray_tokens(|name| haul.items.contains_key(&LogName::machine(name)));
         } else {
             haul.failed.extend(gone.into_iter().map(|log| (log, DELETED.into())));
         }

@@ -3,6 +3,9 @@
 //! The packs that several items read go into one pool for each set of readers. An item can pin only one
 //! pool, and a pool only one other. So the pools form a forest, in which all that an item reads lies on the way
 //! from one pool to its root. That is the *elimination tree* of the pools, taken from the least read to the most.
+//!
+//! An item's pin keeps all that its pool names, whereas a pool's keeps only what is still read through it. So
+//! an item that reads less than its pool names pins an empty pool below that one, which names no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,6 +43,26 @@ struct Group {
 impl Sharing {
     pub fn of(items: &[&Item], fleet_id: &str) -> Self {
         let groups = groups(items);
+        let empty = Self::of_groups(items, &groups, fleet_id).empty_groups(items);
+        Self::of_groups(items, &Vec::from_iter(empty.into_iter().chain(groups)), fleet_id)
+    }
+
+    /// One for each set of shared packs whose readers would otherwise keep more.
+    fn empty_groups(&self, items: &[&Item]) -> Vec<Group> {
+        let named = Vec::from_iter(self.pools.iter().map(|it| it.item.packs().len()));
+        let mut readers = BTreeMap::<Vec<PackId>, Vec<usize>>::new();
+        for (index, item) in items.iter().enumerate() {
+            let shared = item.packs().into_iter().filter(|pack| self.pool_of(pack).is_some());
+            let shared = Vec::from_iter(shared);
+            if self.pinned.get(&item.log).is_some_and(|&pool| shared.len() < named[pool]) {
+                readers.entry(shared).or_default().push(index);
+            }
+        }
+        let group = |readers| Group { packs: Vec::new(), readers, payer: Payer::Nobody };
+        readers.into_values().map(group).collect()
+    }
+
+    fn of_groups(items: &[&Item], groups: &[Group], fleet_id: &str) -> Self {
         let (mut parents, mut pinned) = (vec![None; groups.len()], BTreeMap::new());
         // For each item, the highest pool so far that it reads.
         let mut highest = BTreeMap::new();

@@ -74,6 +74,15 @@ impl Documents {
         self.spaces().flat_map(|(_, it)| it.tokens.values()).flat_map(|it| &it.machines).collect()
     }
 
+    /// Drops the machine tokens that are for no machine which `is_exported`. A restored fleet would not know
+    /// that the lives which they are for have ended.
+    pub fn drop_stray_tokens(&mut self, is_exported: impl Fn(&Name) -> bool) {
+        let projects = self.projects.values_mut().map(|it| &mut it.space);
+        for Space { tokens, .. } in projects.chain([&mut self.operator]) {
+            tokens.retain(|_, it| it.machines.is_empty() || it.machines.iter().any(&is_exported));
+        }
+    }
+
     /// The secrets and the webhooks, each with the data keys that it needs.
     pub fn users_of_keys(&self) -> Users {
         let mut users = Users::new();

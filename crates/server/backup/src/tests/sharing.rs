@@ -145,6 +145,24 @@ async fn the_packs_of_one_family_go_with_it_though_others_still_read_those_of_it
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_packs_of_a_family_go_with_it_though_it_outnumbers_the_readers_of_its_image() {
+    let [fleet, backup, empty] = stores();
+    let (image, own) = (BTreeSet::from([pack(0, 0)]), BTreeSet::from([pack(1, 0)]));
+    let mut readers = Readers::from([1, 2].map(|it| (item(it), image.clone())));
+    readers.insert(item(4), &image | &own);
+    readers.extend([5, 7, 8].map(|it| (item(it), own.clone())));
+    fleet.export_readers(&readers, &backup).await;
+    empty.import(&backup).await.unwrap();
+    for log in [4, 5, 7, 8].map(item) {
+        empty.check_readers(&readers).await;
+        readers.remove(&log);
+        empty.delete_item(&log).await;
+    }
+    assert_eq!(empty.copies(), 1);
+    empty.delete_in_turn(readers, &[item(1), item(2)]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_import_loses_nothing_whenever_it_is_killed_or_its_pools_are_deleted() {
     let [fleet, backup] = stores();
     fleet.export_readers(&family(), &backup).await;

@@ -106,6 +106,25 @@ async fn a_wiped_fleet_has_its_projects_tokens_secrets_webhooks_and_usage_back()
 }
 
 #[tokio::test]
+async fn the_token_of_a_deleted_machine_is_refused_for_good_by_a_restored_fleet() {
+    let lab = Lab::start(1).await;
+    let operator = lab.client(0);
+    operator.make("vole").await;
+    operator.make("wren").await;
+    operator.delete("wren").await.unwrap();
+    operator.make("wren").await;
+    let ended = operator.create_token(&["wren"], 3600).await.unwrap().token;
+    operator.delete("wren").await.unwrap();
+    succeeds(&mut with_file(&lab, &lab, "export")).await;
+
+    wipe(&lab).await;
+    succeeds(&mut with_file(&lab, &lab, "import")).await;
+    lab.restart(0).await.unwrap();
+    operator.make("wren").await;
+    assert_eq!(refusal(operator.with_token(&ended).count("wren").await), 401);
+}
+
+#[tokio::test]
 async fn an_import_into_the_same_fleet_undoes_no_revocation_or_delete() {
     let lab = Lab::start(1).await;
     let (operator, tenant) = (lab.client(0), use_acme(&lab).await);
