@@ -1,17 +1,18 @@
 //! Moving one machine to another host, because the operator asks.
 
-use roost_types::{Code, LogName, Name, Result};
+use roost_types::{Code, LogName, Result};
 
-use super::{MachineInfo, Node};
+use super::{MachineInfo, Node, Target};
 use crate::calls::{Answer, Call, Command};
 use crate::handler::call_on;
 
 #[roost_types::boxed]
 impl Node {
-    /// Has the best other host take the machine `name` from its owner, with its memory.
-    pub async fn move_machine(&self, name: &Name) -> Result<MachineInfo> {
+    /// Has the best other host take `target` from its owner, with its memory.
+    pub async fn move_machine(&self, target: Target<'_>) -> Result<MachineInfo> {
+        let name = target.name;
         let (local, gossip, log) = (&self.local(), &self.host.gossip, LogName::machine(name));
-        let before = self.machine(name.into()).await?;
+        let before = self.machine(target).await?;
         let owner = gossip.get(&log).and_then(|row| gossip.member(row.machine()?.owner?));
         let not_now = |why: &str| Code::Unavailable.because(format!("{log} {why}"));
         let from = owner.ok_or_else(|| not_now("is between two hosts"))?.incarnation;

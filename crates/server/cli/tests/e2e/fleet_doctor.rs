@@ -77,6 +77,8 @@ async fn a_machine_that_is_told_to_move_keeps_its_memory_on_another_host_if_ther
     client.make("vole").await;
     client.mark("vole", 1).await;
     assert_eq!(refusal(client.call(&call).await), 422);
+    let stale = post("/v1/machines/vole/move").header("roost-if-epoch", 99_u64);
+    assert_eq!(refusal(client.call(&stale).await), 409);
 
     lab.add_host(HostSpec::default()).await.unwrap();
     lab.acquainted().await;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{Call, InPath, Named, Reply, WithinDeadline};
+use super::extract::{Call, IfEpoch, InPath, MachineCall, Named, Reply, WithinDeadline};
 use crate::error::{ErrorBody, starting};
 
 /// The hosts that this one knows of.
@@ -176,15 +176,15 @@ pub async fn undrain(call: Call, InPath(host): InPath<NamedHost>) -> Reply<Statu
 }
 
 /// Move one machine to another host, with its memory
-#[utoipa::path(post, path = "/v1/machines/{name}/move", tag = "fleet", params(Named),
+#[utoipa::path(post, path = "/v1/machines/{name}/move", tag = "fleet", params(Named, IfEpoch),
     responses((status = 200, description = "Another host has it", body = super::machines::Machine),
         (status = 422, description = "No other host can take it", body = ErrorBody)))]
 pub async fn move_machine(
     State(api): State<Arc<Api>>,
-    call: Call,
-    InPath(machine): InPath<Named>,
+    _operator: Call,
+    call: MachineCall,
 ) -> Reply<axum::response::Response> {
-    Ok(api.present(StatusCode::OK, call.node.move_machine(&machine.name).await?))
+    Ok(api.present(StatusCode::OK, call.node.move_machine(call.target()).await?))
 }
 
 /// Sum up this host's replica

@@ -99,7 +99,7 @@ pub fn runs_commands(port: Option<u16>, request: &Parts) -> bool {
 /// Whether a request begins, joins or signals a command, or touches a file. Input and polls are too many.
 pub fn is_audited(port: Option<u16>, path: &str) -> bool {
     let is_frequent = |call| {
-        let polls = ["health", "metrics", "List", "GetWatcherEvents"];
+        let polls = ["health", "metrics", "List", "GetWatcherEvents", "Acknowledge"];
         polls.contains(&call)
             || ["SendInput", "StreamInput", "CloseStdin", "Update"].contains(&call)
     };
@@ -345,6 +345,12 @@ pub fn reword(mut response: Response<Body>) -> Response<Body> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_command_is_audited_once_however_much_it_writes() {
+        assert!(is_audited(PORT, "/process.Process/Start"));
+        assert!(!is_audited(PORT, "/process.Process/Acknowledge"));
+    }
 
     #[test]
     fn only_an_agent_that_expects_a_doubt_is_sent_one() {
