@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 736: 704 fixed, 18 open, 2 assumed, 12 limit.
+There are 740: 708 fixed, 18 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -471,6 +471,8 @@ There are 736: 704 fixed, 18 open, 2 assumed, 12 limit.
 | W1932 | [A host whose store was only busy became healthy with a short list](W1932-busy-store-shortens-a-healthy-hosts-list.md) | fixed |  |
 | W1950 | [`ADD` unpacks a damaged archive, and the build succeeds](W1950-add-unpacks-a-damaged-archive.md) | fixed |  |
 | W1952 | [A machine that is short of inodes boots the fleet's kernel without its modules](W1952-short-of-inodes-gets-other-modules.md) | fixed |  |
+| W2221 | [A restored fleet told a deleted machine's token to try again, for ever](W2221-restored-token-of-a-deleted-machine.md) | fixed |  |
+| W2223 | [A move ignored `Roost-If-Epoch`](W2223-move-ignores-its-epoch.md) | fixed |  |
 
 ## Hangs
 
@@ -773,3 +775,5 @@ There are 736: 704 fixed, 18 open, 2 assumed, 12 limit.
 | P2201 | [One client that hung up starved a guest's steady clients](P2201-one-hang-up-starves-steady-clients.md) | fixed |  |
 | P2202 | [A server that waited for seconds had requests refused while its guest was busy and short of a core](P2202-long-waits-are-refused-beside-a-build.md) | fixed |  |
 | P2203 | [A server with many short waits has requests refused while its guest is busy with other work](P2203-short-waits-are-refused-beside-a-build.md) | open |  |
+| P2220 | [A restored fleet kept a deleted family's packs for an unrelated machine](P2220-restored-fleet-keeps-a-deleted-family.md) | fixed |  |
+| P2222 | [One command left an audit line for each half MiB of its output](P2222-output-fills-the-audit-log.md) | fixed |  |

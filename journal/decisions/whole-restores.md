@@ -17,7 +17,7 @@ A machine may read another log's packs only under a pin, and it has one pin.
 | **A tree of hidden images, called pools, one for each set of readers** | It uses only pins and tombstones that `51536816` knows, so no format changes |
 
 The pools are ordered from the least read to the most, and joined as an elimination tree. All that an item reads is then on one path to a root.
-If the sets of readers are nested, as for a family of forks, a pack goes with its last reader. If they overlap, it stays until the last reader of the overlapping sets has gone.
+If the sets of readers are nested, as for a family of forks, a pack goes with its last reader. Where they overlap, that takes [empty pools](../bugs/P2220-restored-fleet-keeps-a-deleted-family.md) too.
 
 Pools live while the import runs, and are deleted at its end. To delete one is safe at any time, since an item pins first and then looks, as any fork does. So
 hosts can end the pools of an abandoned import by a clock, and two imports need no lock.
