@@ -83,7 +83,13 @@ impl Command {
     pub async fn attach(self, offset: u64) -> anyhow::Result<Follower> {
         let attach = Attach { may_skip: true, ..self.attach_at(offset, None) };
         let mut events = self.stream("Connect", envelope(&attach)).await?;
-        let beginning = Beginning::of(events.next().await?).context("the stream has no start")?;
+        let first = events.next().await.map_err(|fault| match fault.code {
+            Code::DataLoss => {
+                fault.code.because(format!("it has no output at the offset {offset}"))
+            }
+            _ => fault,
+        });
+        let beginning = Beginning::of(first?).context("the stream has no start")?;
         Ok(Follower::new(self, beginning, events, None))
     }
 

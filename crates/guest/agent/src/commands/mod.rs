@@ -51,7 +51,7 @@ use crate::protocol::process::{
 };
 use crate::protocol::{Code, Empty, RpcError};
 use crate::spool::{Room, Spool};
-use crate::tuning::{KILL_TIMEOUT, MAX_ENDED, MAX_RUNNING};
+use crate::tuning::{KILL_TIMEOUT, MAX_ENDED, MAX_OUTPUT_BYTES, MAX_RUNNING, RETURN_TIMEOUT};
 use crate::window::Window;
 use roost_init::accounts::User;
 
@@ -67,6 +67,9 @@ struct Command {
     pid: u32,
     started: SystemTime,
     tag: Option<String>,
+    /// Whether it has an idempotency key, so that its result may be asked for again.
+    has_key: bool,
+    is_detached: bool,
     description: Description,
     output_log: OutputLog,
     /// Where the agent's own remarks go among the output.
@@ -163,6 +166,8 @@ impl Commands {
             started: SystemTime::now(),
             description: Description::new(&self.room, &listed),
             tag: listed.tag,
+            has_key: start.once.is_some(),
+            is_detached: start.reading == Reading::Detached,
             output_log: OutputLog::new(&self.room),
             remarks: if start.pty.is_some() { Channel::Pty } else { Channel::Stderr },
             input_inode: pipes.input.as_ref().and_then(Pipe::inode),
@@ -205,8 +210,7 @@ impl Commands {
         // One of the last to end gives way to an earlier one only if its own end has been told.
         let excess = ended.len().saturating_sub(MAX_ENDED);
         ended.sort_by_key(|command| command.output_log.ended_at());
-        let unsent = ended.iter().rev().filter(|it| it.output_log.heard() == Heard::No);
-        let spared: Vec<_> = unsent.take(MAX_ENDED).cloned().collect();
+        let spared = spare(&ended);
         let mut ended: Vec<_> = ended.into_iter().enumerate().collect();
         ended.sort_by_cached_key(|(place, command)| match command.output_log.heard() {
             Heard::Yes => 0,
@@ -501,6 +505,28 @@ impl Command {
         tokio::spawn(async move { while !pipe.read().await.is_empty() {} });
         false
     }
+}
+
+/// Those of the `ended` commands, oldest first, whose results may yet be asked for.
+fn spare(ended: &[Arc<Command>]) -> Vec<Arc<Command>> {
+    let unsent = ended.iter().rev().filter(|it| it.output_log.heard() == Heard::No);
+    // That a host has heard such a command's end does not show that its client has.
+    let keyed = ended.iter().rev().filter(|it| it.has_key).take(4 * MAX_ENDED).enumerate();
+    let keyed = keyed.filter(|(place, it)| {
+        *place < MAX_ENDED
+            || it.output_log.ended_at().is_some_and(|at| at.elapsed() < RETURN_TIMEOUT)
+    });
+    // A client may start as many as can run, and only then wait for each.
+    let detached = unsent.clone().filter(|it| it.is_detached).take(MAX_RUNNING);
+    let mut kept_bytes = 0;
+    for command in detached.clone() {
+        let kept = command.output_log.kept();
+        kept_bytes += (kept.end - kept.start) as usize;
+        if kept_bytes > 4 * MAX_ENDED * MAX_OUTPUT_BYTES {
+            command.output_log.drop_output();
+        }
+    }
+    unsent.take(MAX_ENDED).chain(keyed.map(|it| it.1)).chain(detached).cloned().collect()
 }
 
 /// Keeps the machine awake until the task is dropped. Init asks whether anyone does by taking the

@@ -143,6 +143,14 @@ impl OutputLog {
         pages.oldest()..pages.written()
     }
 
+    /// Drops what no reader needs, and keeps the end.
+    pub fn drop_output(&self) {
+        self.change(|state| {
+            let needed = state.readers.values().copied().fold(state.pages.written(), u64::min);
+            state.pages.drop_before(needed);
+        });
+    }
+
     pub fn heard(&self) -> Heard {
         self.0.borrow().guess.heard()
     }

@@ -24,6 +24,8 @@ fn add_with_input(commands: &Commands, pid: u32, input: Option<Pipe>) -> Arc<Com
         started: SystemTime::now(),
         description: Description::new(&commands.room, &listed),
         tag: listed.tag,
+        has_key: false,
+        is_detached: false,
         output_log: OutputLog::new(&commands.room),
         remarks: Channel::Stderr,
         input: Inlet::new(input),

@@ -151,6 +151,8 @@ async fn a_bad_call_on_commands_or_files_gets_a_clear_error_and_runs_nothing() {
         (process(Method::DELETE, &json!(1), ""), 404, "pid 1"),
         (file(Method::GET, "ran"), 404, "ran"),
         (file(Method::GET, "/dev/zero"), 422, "special"),
+        (file(Method::PUT, "a").header("content-range", "bytes 1-1/3").body("x"), 400, "Range"),
+        (file(Method::PUT, "bad%FF").body("x"), 400, "UTF-8"),
         (file(Method::GET, ""), 400, "path"),
         (file(Method::PUT, "/tmp").body("x"), 422, "directory"),
         (file(Method::PUT, "new/").body("x"), 422, "directory"),
@@ -198,6 +200,41 @@ async fn a_command_with_a_key_runs_once_through_any_host_and_again_in_a_fork() {
     assert!(forgotten.0 == 422 && forgotten.1.contains("has run already"), "{forgotten:?}");
     assert_eq!(json_of(&client, detached()).await, first);
     assert_eq!(lab.sh("vole", "cat runs").await, "x\nx");
+}
+
+/// P2101.
+#[tokio::test]
+async fn the_results_of_keys_and_of_unread_detached_commands_outlast_many_later_ends() {
+    let ((_lab, client), mut pids) = (with_vole(1).await, Vec::new());
+    for number in 0..40 {
+        let detached = exec(json!({"argv": ["echo", number.to_string()], "detach": true}));
+        pids.push(json_of(&client, detached).await["pid"].take());
+    }
+    let once = || sh("echo $$").header("idempotency-key", "k");
+    let first = json_of(&client, once()).await;
+    for number in 0..15 {
+        client.call(&sh("true").header("idempotency-key", number)).await.unwrap();
+    }
+    assert_eq!(json_of(&client, once()).await, first);
+    for (number, pid) in pids.iter().enumerate() {
+        let events = events_of(&client, process(Method::GET, pid, "/output")).await;
+        assert_eq!(stdout_in(&events), format!("{number}\n"));
+        assert_eq!(events.last().unwrap()["exit_code"], 0);
+    }
+}
+
+#[tokio::test]
+async fn a_command_is_in_the_audit_log_once_from_when_it_begins() {
+    let (lab, client) = with_vole(1).await;
+    let lines = || lab.times_logged(0, r#"path="/v1/machines/vole/exec" status=200 outcome="ok""#);
+    tokio::join!(stdout_of(&client, sh("until [ -e go ]; do sleep 0.1; done")), async {
+        until("it is in the log", async || lines() == 1).await;
+        client.call(&file(Method::PUT, "go")).await.unwrap();
+    });
+    client.call(&file(Method::GET, "go")).await.unwrap();
+    until("a later call is too", async || lab.times_logged(0, r#"method="GET" path="/v1"#) > 0)
+        .await;
+    assert_eq!(lines(), 1);
 }
 
 #[tokio::test]

@@ -107,6 +107,19 @@ enum Author {
 /// It is in the extensions of a call that is audited, and stays empty if that has no good token.
 type AuthorSlot = Arc<OnceLock<Author>>;
 
+/// It is in those extensions too, until the line has been written.
+type LineSlot = Arc<parking_lot::Mutex<Option<Line>>>;
+
+/// Writes the line of a call whose command has begun. Its answer may take longer than this host lives.
+pub fn note_command(call: &http::Extensions) {
+    if let Some(Author::Known(who, project)) = call.get::<AuthorSlot>().and_then(|it| it.get())
+        && let Some(mut line) = call.get::<LineSlot>().and_then(|it| it.lock().take())
+    {
+        line.note_answer(&http::Response::new(()));
+        line.write(who, project.as_ref());
+    }
+}
+
 fn author_of(api: &Api, caller: &Caller, token: &[u8]) -> Option<(String, Option<Name>)> {
     match caller {
         Caller::Operator => Some(("operator".to_owned(), None)),
@@ -138,18 +151,20 @@ pub fn note_unchecked(call: &Parts, api: &Arc<Api>) {
 pub async fn record(mut call: Request, next: Next) -> Response {
     // A tunnel is opened by a GET, and anything may be done through it.
     let is_tunnel = call.headers().contains_key(http::header::UPGRADE);
-    let reads_files = matches!(
+    let reads_guest = matches!(
         Vec::from_iter(call.uri().path().splitn(6, '/'))[..],
-        ["", "v1", "machines", _, "files"]
+        ["", "v1", "machines", _, "files"] | ["", "v1", "machines", _, "processes", _]
     );
-    if call.method().is_safe() && !is_tunnel && !reads_files {
+    if call.method().is_safe() && !is_tunnel && !reads_guest {
         return next.run(call).await;
     }
     let client = call.extensions().get().map(|it: &ClientAddress| it.0);
-    let (mut line, author) = (Line::of(&call, TraceId::current(), client), AuthorSlot::default());
+    let line = LineSlot::new(Some(Line::of(&call, TraceId::current(), client)).into());
+    let author = AuthorSlot::default();
     call.extensions_mut().insert(author.clone());
-    let answer;
-    (answer, line.made) = read_names(next.run(call).await).await;
+    call.extensions_mut().insert(line.clone());
+    let (answer, made) = read_names(next.run(call).await).await;
+    let Some(mut line) = line.lock().take().map(|it| Line { made, ..it }) else { return answer };
     line.note_answer(&answer);
     let is_signed = answer.status().is_success() && !line.method.is_safe();
     let write = move |who: &str, project: Option<&Name>| line.write(who, project);

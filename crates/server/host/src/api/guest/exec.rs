@@ -151,6 +151,7 @@ pub async fn run(
         return Ok(call.answer((StatusCode::CREATED, Json(Detached { pid }))));
     }
     let follower = call.follow(command.start(start), &reader).await?;
+    crate::api::audit::note_command(&call.extensions);
     if call.wants_events {
         return Ok(call.stream(follower, encoding));
     }

@@ -167,6 +167,9 @@ pub async fn write(
     InQuery(WithMode { mode }): InQuery<WithMode>,
     request: axum::extract::Request,
 ) -> Reply<Response> {
+    if request.headers().contains_key(http::header::CONTENT_RANGE) {
+        return Err(bad("a file is written whole, so this call takes no Content-Range"));
+    }
     let mode = mode.map(|it| u32::from_str_radix(&it, 8).ok().filter(|it| *it <= 0o777));
     let mode =
         mode.map(|it| it.ok_or_else(|| bad("mode must be octal, from 000 to 777"))).transpose()?;

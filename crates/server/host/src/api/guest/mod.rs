@@ -91,6 +91,9 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for InQuery<T> {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Reply<Self> {
+        // `Query` would replace such bytes, and a path would then name another file.
+        let query = percent_encoding::percent_decode_str(parts.uri.query().unwrap_or_default());
+        query.decode_utf8().map_err(|_| bad("the query must be UTF-8"))?;
         Query::try_from_uri(&parts.uri).map(|Query(value)| Self(value)).map_err(bad)
     }
 }

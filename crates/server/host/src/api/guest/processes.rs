@@ -95,7 +95,7 @@ pub struct Acknowledgement {
 /// List a machine's commands
 #[utoipa::path(get, path = "/v1/machines/{name}/processes", operation_id = "list_processes",
     tag = "commands", params(Named, IfEpoch),
-    responses((status = 200, description = "Those that are running, and at least 16 that have ended. An older agent gives only the first", body = Processes)))]
+    responses((status = 200, description = "Those that are running, and the last that have ended. An older agent gives only the first", body = Processes)))]
 pub async fn list(call: GuestCall) -> Reply<Response> {
     let all = call.attend(call.agent(None).await?.processes(true)).await?;
     let mut states = all.states.into_iter();
