@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 742: 710 fixed, 18 open, 2 assumed, 12 limit.
+There are 743: 711 fixed, 18 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -771,6 +771,7 @@ There are 742: 710 fixed, 18 open, 2 assumed, 12 limit.
 | P2100 | [A program that pip had installed was not found](P2100-installed-tool-is-not-found.md) | fixed |  |
 | P2101 | [The result of a detached command, or of one with a key, was dropped too soon](P2101-result-of-a-key-is-dropped-at-once.md) | fixed |  |
 | P2102 | [The API's `files` took a part of a file for the whole, and a path that was not UTF-8 for another](P2102-partial-write-replaces-a-file.md) | fixed |  |
+| P2103 | [A command waited for a stream that its client had given up](P2103-command-waits-for-a-silent-host.md) | fixed |  |
 | P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
 | P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |
 | P2200 | [A connection that was opened ahead ended a server on a bare socket](P2200-empty-connection-ends-a-bare-server.md) | fixed |  |

@@ -23,6 +23,7 @@ export interface Parts {
   /** Whether it may be sent again after a try that may have had effect. A GET may. */
   isRepeatable?: boolean;
   isPatient?: boolean;
+  isBrief?: boolean;
   /** Whether the caller reads the answer's `pieces`. Otherwise they are its `body`. */
   isStream?: boolean;
 }
@@ -33,9 +34,9 @@ export interface Answer {
   pieces: AsyncGenerator<Uint8Array>;
 }
 
-// A read is answered in 10 s, and a stream is never silent for longer. A save may have much to upload.
-const READ_TIMEOUT_MS = 30_000;
-const WRITE_TIMEOUT_MS = 300_000;
+// Most calls are answered in 10 s, and a stream is never silent for longer. A save or an upload may take long.
+const BRIEF_MS = 20_000;
+const LONG_MS = 300_000;
 const UNSENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_/;
 
 export function newKey(): Record<string, string> {
@@ -99,7 +100,7 @@ export class Hosts {
       const host = this.#current;
       let [error, retryAfterS]: [RoostError?, number?] = [];
       try {
-        const [status, answer] = await exchange(this.#urls[host] + target, { method, headers, body }, parts.isStream);
+        const [status, answer] = await exchange(this.#urls[host] + target, { method, headers, body }, parts);
         this.#hasAnswered = true;
         if (status < 300) return answer;
         [error, retryAfterS] = [errorOf(status, answer), Math.min(Number(answer.headers.get("retry-after")) || 0, 2)];
@@ -120,9 +121,9 @@ export class Hosts {
 }
 
 /** One try. It fails if its host is silent for too long. */
-async function exchange(url: string, request: RequestInit, isStream = false): Promise<[number, Answer]> {
+async function exchange(url: string, request: RequestInit, { isStream, isBrief }: Parts): Promise<[number, Answer]> {
   const abort = new AbortController();
-  const timeoutMs = isStream || request.method === "GET" ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS;
+  const timeoutMs = isBrief || isStream || request.method === "GET" ? BRIEF_MS : LONG_MS;
   async function inTime<T>(work: Promise<T>): Promise<T> {
     const timer = setTimeout(() => abort.abort(new Error("it was silent for too long")), timeoutMs);
     return work.finally(() => clearTimeout(timer));

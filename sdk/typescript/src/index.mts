@@ -18,8 +18,9 @@ export class Roost {
 
   /** Makes a machine, by default of the image `base`. */
   async create(settings: Schemas["NewMachine"] = {}): Promise<Machine> {
-    const parts = { json: { ...settings, image: settings.image ?? "base" }, headers: newKey(), isRepeatable: true };
-    return new Machine(this.#hosts, jsonOf(await this.#hosts.send("POST", "/v1/machines", parts)));
+    const parts = { json: { ...settings, image: settings.image ?? "base" }, headers: newKey() };
+    const answer = await this.#hosts.send("POST", "/v1/machines", { ...parts, isRepeatable: true, isBrief: true });
+    return new Machine(this.#hosts, jsonOf(answer));
   }
 
   /** The machine that has this name. This does not wake it. */

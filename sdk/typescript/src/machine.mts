@@ -35,7 +35,7 @@ export class Machine {
   /** Starts a command, and leaves it running. Without `keep_awake` it sleeps whenever its machine is idle. */
   async start(command: string | string[], options: CommandOptions = {}): Promise<Process> {
     const json = { ...bodyOf(command, options), detach: true };
-    const answer = await this.#history.send("POST", "/exec", { json, headers: newKey() });
+    const answer = await this.#history.send("POST", "/exec", { json, headers: newKey(), isBrief: true });
     return new Process(this.#history, jsonOf<Schemas["Detached"]>(answer).pid, Number(answer.headers.get("roost-epoch")));
   }
 
@@ -59,7 +59,8 @@ export class Machine {
   /** Makes or replaces a file, all at once, and any directories that lead to it. */
   async write(path: string, data: string | Uint8Array, options: { mode?: number; user?: string } = {}): Promise<void> {
     const query = { path, user: options.user, mode: options.mode?.toString(8).padStart(3, "0") };
-    await this.#history.send("PUT", "/files", { query, bytes: Buffer.from(data) });
+    const bytes = Buffer.from(data);
+    await this.#history.send("PUT", "/files", { query, bytes, isBrief: bytes.length < 1 << 20 });
   }
 
   /** What a directory holds, by name. */
@@ -71,7 +72,7 @@ export class Machine {
 
   /** Removes a file, or a directory and all that it holds. What is not there is no error. */
   async remove(path: string): Promise<void> {
-    await this.#history.send("DELETE", "/files", { query: { path } });
+    await this.#history.send("DELETE", "/files", { query: { path }, isBrief: true });
   }
 
   /** Saves its memory and its root disk, and gives the checkpoint's id. */

@@ -65,7 +65,7 @@ export class Process {
 
   /** Kills it, with all that it has started. */
   async kill(): Promise<void> {
-    await this.#send("DELETE", `/processes/${this.pid}`);
+    await this.#send("DELETE", `/processes/${this.pid}`, { isBrief: true });
   }
 
   /** Its output as it comes, until it has ended. The command waits for whoever reads this. */
@@ -117,7 +117,7 @@ export class Process {
     } else if (event.type === "acknowledge") {
       // If this fails the stream is given up, and the next one asks again.
       const [{ hosts, path }, json] = [this.#history, { reader: this.#reader, offset: event.offset }];
-      await hosts.send("POST", `${path}/processes/${this.pid}/acknowledge`, { json, isPatient: false });
+      await hosts.send("POST", `${path}/processes/${this.pid}/acknowledge`, { json, isPatient: false, isBrief: true });
     }
   }
 

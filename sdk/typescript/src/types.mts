@@ -309,16 +309,31 @@ export interface components {
         /** @description One host, as last heard. */
         Host: {
             /**
+             * @description Its version and the identity of its binary, as in its `roost_build_info`. It is null for a
+             *     release that does not say, and so is `pressure`.
+             */
+            build: string | null;
+            /**
              * Format: int32
              * @description How many it does own.
              */
             machines: number;
             name: string;
             /**
+             * Format: double
+             * @description How near the scarcest of its CPU, its memory and its slots is to its limit, in steps of 0.05.
+             */
+            pressure: number | null;
+            /**
              * Format: int32
              * @description How many of them are awake.
              */
             running: number;
+            /**
+             * @description Whether it has no moves or restores waiting. Stop the next host of a rolling restart only when
+             *     every host has settled.
+             */
+            settled: boolean;
             /**
              * Format: int32
              * @description How many machines it may own.

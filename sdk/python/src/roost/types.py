@@ -1189,15 +1189,32 @@ class Host(TypedDict):
     One host, as last heard.
     """
 
+    build: str | None
+    """
+    Its version and the identity of its binary, as in its `roost_build_info`. It is null for a
+    release that does not say, and so is `pressure`.
+    """
+
     machines: int
     """
     How many it does own.
     """
 
     name: str
+    pressure: float | None
+    """
+    How near the scarcest of its CPU, its memory and its slots is to its limit, in steps of 0.05.
+    """
+
     running: int
     """
     How many of them are awake.
+    """
+
+    settled: bool
+    """
+    Whether it has no moves or restores waiting. Stop the next host of a rolling restart only when
+    every host has settled.
     """
 
     slots: int

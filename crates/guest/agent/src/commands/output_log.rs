@@ -35,6 +35,8 @@ struct State {
     pages: Pages,
     /// Each reader's offset, by its number.
     readers: BTreeMap<u64, u64>,
+    /// Those that are passing a piece on, with the client that each reads for. They use no page meanwhile.
+    sending: BTreeMap<u64, Name>,
     next_reader: u64,
     clients: Clients,
     guess: Guess,
@@ -73,8 +75,9 @@ impl State {
 
 impl OutputLog {
     pub fn new(room: &Room) -> Self {
-        let (readers, next_reader, clients, guess, end) = Default::default();
-        let state = State { pages: Pages::new(room), readers, next_reader, clients, guess, end };
+        let (readers, sending, next_reader, clients, guess, end) = Default::default();
+        let pages = Pages::new(room);
+        let state = State { pages, readers, sending, next_reader, clients, guess, end };
         Self(Arc::new(watch::Sender::new(state)))
     }
 
@@ -178,6 +181,12 @@ impl OutputLog {
         self.change(|state| {
             let offset = offset.min(state.pages.written());
             state.clients.acknowledge(name, offset, is_leaving);
+            // A stream that is behind its own client has been given up, as when its host has gone silent.
+            if let Name::Own(_) = name {
+                state
+                    .readers
+                    .retain(|it, at| *at >= offset || state.sending.get(it) != Some(&name));
+            }
             state.guess.note_acknowledged(offset, is_leaving);
         });
     }
@@ -252,6 +261,15 @@ impl Reader {
 
     /// More output, or else the end. This is cancel-safe.
     pub async fn next(&mut self) -> Result<Event, RpcError> {
+        let mut is_wanted = false;
+        self.output_log.0.send_if_modified(|state| {
+            state.sending.remove(&self.number);
+            is_wanted = state.readers.contains_key(&self.number);
+            false
+        });
+        if !is_wanted {
+            return Err(Code::Unavailable.because("its client has attached again"));
+        }
         let (mut changes, offset) = (self.output_log.0.subscribe(), self.offset);
         let (channel, bytes) = match self.excerpt.take() {
             Some(run) => run,
@@ -271,6 +289,7 @@ impl Reader {
         self.offset += bytes.len() as u64;
         self.output_log.change(|state| {
             state.readers.insert(self.number, self.offset);
+            state.sending.extend(self.name.map(|name| (self.number, name)));
             state.guess.note_sent(self.number, Some(bytes.len()));
         });
         Ok(Event::Data(channel.carrying(bytes)))
@@ -299,6 +318,7 @@ impl Drop for Reader {
     fn drop(&mut self) {
         self.output_log.change(|state| {
             state.readers.remove(&self.number);
+            state.sending.remove(&self.number);
             state.guess.note_gone(self.number);
             self.name.into_iter().for_each(|name| state.clients.depart(name));
         });

@@ -38,8 +38,8 @@ class AsyncRoost:
 
     async def create(self, **settings: Unpack[types.NewMachine]) -> AsyncMachine:
         """Makes a machine, by default of the image `base`."""
-        body = {**settings, "image": settings.get("image") or "base"}
-        answer = await self._hosts.send("POST", "/v1/machines", is_repeatable=True, json=body, headers=new_key())
+        parts: dict[str, Any] = {"json": {**settings, "image": settings.get("image") or "base"}, "headers": new_key()}
+        answer = await self._hosts.send("POST", "/v1/machines", is_repeatable=True, is_brief=True, **parts)
         return AsyncMachine(self._hosts, answer.json())
 
     async def machine(self, name: str) -> AsyncMachine:

@@ -67,7 +67,7 @@ class AsyncMachine:
         """Starts a command, and leaves it running. Without `keep_awake` it sleeps whenever its machine is idle."""
         body = _command(command, stdin, cwd, env, user, timeout_s)
         body["detach"], body["keep_awake"] = True, keep_awake
-        answer = await self._send("POST", "/exec", json=body, headers=new_key())
+        answer = await self._send("POST", "/exec", is_brief=True, json=body, headers=new_key())
         return AsyncProcess(self, answer.json()["pid"], int(answer.headers["roost-epoch"]))
 
     def process(self, pid: int, offset: int = 0) -> AsyncProcess:
@@ -88,7 +88,8 @@ class AsyncMachine:
     async def write(self, path: str, data: str | bytes, *, mode: int | None = None, user: str | None = None) -> None:
         """Makes or replaces a file, all at once, and any directories that lead to it."""
         query = {"path": path} | ({} if mode is None else {"mode": f"{mode:03o}"}) | ({"user": user} if user else {})
-        await self._send("PUT", "/files", params=query, content=data.encode() if isinstance(data, str) else bytes(data))
+        data = data.encode() if isinstance(data, str) else bytes(data)
+        await self._send("PUT", "/files", is_brief=len(data) < 1 << 20, params=query, content=data)
 
     async def listdir(self, path: str = ".") -> list[types.DirectoryEntry]:
         """What a directory holds, by name."""
@@ -99,7 +100,7 @@ class AsyncMachine:
 
     async def remove(self, path: str) -> None:
         """Removes a file, or a directory and all that it holds. What is not there is no error."""
-        await self._send("DELETE", "/files", params={"path": path})
+        await self._send("DELETE", "/files", is_brief=True, params={"path": path})
 
     async def checkpoint(self) -> str:
         """Saves its memory and its root disk, and gives the checkpoint's id."""
@@ -228,7 +229,7 @@ class AsyncProcess:
 
     async def kill(self) -> None:
         """Kills it, with all that it has started."""
-        await self._send("DELETE", "")
+        await self._send("DELETE", "", is_brief=True)
 
     async def output(self) -> AsyncGenerator[Output, None]:
         """Its output as it comes, until it has ended. The command waits for whoever reads this."""
@@ -280,7 +281,7 @@ class AsyncProcess:
             # If this fails the stream is given up, and the next one asks again.
             path = f"{self._machine._path}/processes/{self.pid}/acknowledge"
             body: types.Acknowledgement = {"reader": self._reader, "offset": event["offset"]}
-            await self._machine._hosts.send("POST", path, is_patient=False, json=body)
+            await self._machine._hosts.send("POST", path, is_patient=False, is_brief=True, json=body)
 
     async def _refuse_to_undo_a_suspend(self) -> None:
         status = await self._machine._hosts.send("GET", self._machine._path)

@@ -40,8 +40,8 @@ class Roost:
 
     def create(self, **settings: Unpack[types.NewMachine]) -> Machine:
         """Makes a machine, by default of the image `base`."""
-        body = {**settings, "image": settings.get("image") or "base"}
-        answer = self._hosts.send("POST", "/v1/machines", is_repeatable=True, json=body, headers=new_key())
+        parts: dict[str, Any] = {"json": {**settings, "image": settings.get("image") or "base"}, "headers": new_key()}
+        answer = self._hosts.send("POST", "/v1/machines", is_repeatable=True, is_brief=True, **parts)
         return Machine(self._hosts, answer.json())
 
     def machine(self, name: str) -> Machine:

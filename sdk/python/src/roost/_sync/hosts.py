@@ -13,8 +13,8 @@ import httpx2
 
 from .._shared import Patience, RoostError, error_of
 
-# A read is answered in 10 s, and a stream is never silent for longer. A save may have much to upload.
-READ_TIMEOUT, WRITE_TIMEOUT = httpx2.Timeout(30, connect=5), httpx2.Timeout(300, connect=5)
+# Most calls are answered in 10 s, and a stream is never silent for longer. A save or an upload may take long.
+BRIEF_S, LONG_S = 20, 300
 
 
 def new_key() -> dict[str, str]:
@@ -46,13 +46,14 @@ class Hosts:
         *,
         is_repeatable: bool = False,
         is_patient: bool = True,
+        is_brief: bool = False,
         stream: bool = False,
         **parts: Any,
     ) -> httpx2.Response:
         """The first answer that is a success. After a try that may have had effect, only a GET or a call that
         `is_repeatable` is sent again."""
         patience, in_doubt, unreached = Patience(self.retry_s if is_patient else 0), False, 0
-        timeout = READ_TIMEOUT if stream or method == "GET" else WRITE_TIMEOUT
+        timeout = httpx2.Timeout(BRIEF_S if is_brief or stream or method == "GET" else LONG_S, connect=5)
         while True:
             # Calls stay with one host while it serves them, since a host always shows its own writes.
             host, retry_after = self._current, ""

@@ -46,6 +46,22 @@ fn a_client_that_comes_back_gets_what_it_missed_or_what_it_asks_for() {
     assert!(read(&output_log, Some(12)).is_err());
 }
 
+/// P2103.
+#[tokio::test]
+async fn a_command_does_not_wait_for_a_stream_that_its_client_has_given_up() {
+    let output_log = OutputLog::new(&Room::default());
+    let mut stuck = attach(&output_log, Some(0)).unwrap();
+    write(&output_log, &BLOCK);
+    stuck.next().await.unwrap();
+    let mut again = attach(&output_log, Some(0)).unwrap();
+    for _ in 0..10 {
+        assert_eq!(drain(&mut again).len(), BLOCK.len());
+        output_log.acknowledge(CLIENT, again.offset, false);
+        assert!(write(&output_log, &BLOCK));
+    }
+    assert_eq!(stuck.next().await.unwrap_err().code, Code::Unavailable);
+}
+
 #[test]
 fn a_whole_mib_is_kept_however_short_its_writes() {
     let dots = OutputLog::new(&Room::default());
