@@ -116,8 +116,9 @@ impl Defaults {
 
 fn profile_script(images_path: Option<&str>) -> String {
     let images = images_path.map(|path| format!("PATH='{}'\n", path.replace('\'', r"'\''")));
-    let own = OWN_PROGRAMS.map(|it| format!("$HOME/{it}:")).concat();
-    let own = format!("case $HOME in /home/*) PATH={own}$PATH ;; esac\n");
+    let own = OWN_PROGRAMS.map(|it| format!("$HOME/{it}")).join(":");
+    let both = if images.is_some() { format!("$PATH:{own}") } else { format!("{own}:$PATH") };
+    let own = format!("case $HOME in /home/*) PATH={both} ;; esac\n");
     format!("{}{own}PATH=${{{OWN_PATH}:-$PATH}}\nexport PATH\n", images.unwrap_or_default())
 }
 
