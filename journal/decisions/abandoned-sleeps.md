@@ -20,7 +20,7 @@ rest of the capture, and the guest then runs on with nothing committed. The page
 | With little changed: p50, p90, slowest | 11.5, 18.5, 81 | 12.2, 22.1, 46 | 41 |
 | With 200 MiB changed | 195, 304, 304 | **13.5, 20.1, 20.1** | 7 |
 
-**The target of 8 ms was missed.** `roost_sleep_pause_seconds` averaged 28 and 35 ms in two runs of the reference cycle. A profile of those gives about 4 ms to parking and stopping, 3 to the scan, 5 to the last pages,
+**The target of 8 ms was missed.** `roost_sleep_pause_seconds` averaged 20 to 35 ms in five runs of the reference cycle. A profile of a run of 28 gives about 4 ms to parking and stopping, 3 to the scan, 5 to the last pages,
 8 to learning the working set and 4 to taking stock of the frozen guest. By the steps' times in a release build on a quiet computer it should be about 10 ms, which was not measured.
 
 | Option | Outcome |
@@ -42,11 +42,17 @@ rest of the capture, and the guest then runs on with nothing committed. The page
 | --- | --- | --- | --- | --- |
 | A tool call's sleep: entries and side packs, of 12 | 3.5 | 1.8 | 1. **Missed** | 1 |
 | … uploaded | 4.7 MB | 3.6 MB | 3 MB. **Missed** | the pages still in use |
-| The reference cycle: uploaded, KiB | 337, 402 | 339, 386 | 150. **Missed** | 80 of new random bytes |
-| … the host's CPU, ms, side by side | 109 | 121, under a profiler | 30. **Missed** | 12 |
+| The reference cycle: uploaded, KiB | 337, 402, 407, 460 | 339, 386, 379, 380 | 150. **Missed** | 80 of new random bytes |
+| … the host's CPU, ms | 109, 90, 89 | 121 under a profiler, 94, 90 | 30. **Missed** | 12 |
+| … a hot wake, p50 of about 40, ms | 37.2, 32.5, 31.7 | 43.6, 37.3, 35.5 | | |
+| One read and a sleep: the host's CPU, ms | 31.0, 30.9 | **43.6, 43.6** | | |
+| … a hot wake, p50 of 100, ms | 14.1, 15.6 | 13.7, 15.7 | | |
 
 The roofline of CPU is one scan and 7.5 MiB read once (5 ms), 3.5 MiB hashed, compared and compressed (5 ms), and 40 wake-ups (2 ms). The scan's gain is spent again on copying from a running guest: each protected run
-interrupts its processor, and each batch of 64 pages allocates a buffer. A third of the rest is the commit, which looks up and touches every page of the working set to plan a cold wake.
+interrupts its processor, and each batch of 64 pages allocated a buffer. A third of the rest is the commit, which looks up and touches every page of the working set to plan a cold wake.
+
+**So a small cycle got dearer.** Keeping that buffer then took it from 43.7 to 38.5 ms, in one pair of runs, which is still a quarter more than before. The next step is to copy nothing ahead
+when QEMU's count of page faults shows that little has changed. The reference cycle's slower wake was not traced.
 
 - The side packs are the limiter's test of a link that it has not lately seen, so a busy host should have none.
 - A tool call changes 16 MB, mostly in processes that have exited. Linux reports such pages only in blocks of 2 MiB, after 2 s. `init_on_free` would zero them, but also writes all of memory at a boot. It was not tried.

@@ -1,5 +1,6 @@
 //! QEMU's mapping of a guest's memory, seen from outside through `/proc`.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -15,6 +16,11 @@ use super::fuse::MEMORY;
 use crate::tuning::{BATCH_PAGES, MAX_SAVERS, PAGES_PER_SAVER, WAKE_TRANSLATION_BYTES};
 
 type Page = [u8; PAGE_BYTES];
+
+thread_local! {
+    /// A running guest is read one batch at a call, and new memory for each would cost as much as the reads.
+    static READ_BUFFER: Cell<Vec<Page>> = const { Cell::new(Vec::new()) };
+}
 
 /// What the page tables say.
 #[derive(Default)]
@@ -105,7 +111,8 @@ impl Mapping {
 
     /// Reads QEMU's own copies of pages, and shows them to `visit` a batch at a time. This blocks.
     pub fn read(&self, pages: &[u64], mut visit: impl FnMut(&[u64], &[Page])) -> io::Result<()> {
-        let mut buffer = vec![[0; PAGE_BYTES]; BATCH_PAGES as usize];
+        let mut buffer = READ_BUFFER.take();
+        buffer.resize(BATCH_PAGES as usize, [0; PAGE_BYTES]);
         for batch in pages.chunks(buffer.len()) {
             let mut filled = 0;
             for run in runs_of(batch.iter().copied()) {
@@ -115,6 +122,7 @@ impl Mapping {
             }
             visit(batch, &buffer[..filled]);
         }
+        READ_BUFFER.set(buffer);
         Ok(())
     }
 
