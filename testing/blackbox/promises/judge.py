@@ -8,6 +8,7 @@ import bisect, collections, functools, itertools, json, sys
 
 INF = float("inf")
 LEASE, SLACK = 2.4, 0.5  # The shortest term that the documents name, and what a busy client may add to a time.
+ZONED_RIDE_OUT_S, ZONED_OUTAGE_S = 35, 30  # The default across zones, and the outage that it covers.
 HAND_OVER_S = 8  # How long a host that has returned is given, with no other fault, to hand its guests over.
 STALLS = {"stop", "guest_stop", "outage", "cut_bucket", "flaky", "starve", "split", "slow_link", "narrow_link", "listings", "cache_stall"}
 SLOW_SAVES = {"flaky", "starve", "slow_link", "narrow_link"}  # A save may be slow and yet be making progress.
@@ -547,6 +548,10 @@ class Judge:
         faults = [f for f in self.during(op.sent - 10, op.done) if f.fault not in HARMLESS]
         if "--ride-out-s" in (flags := self.notes["run"][0].host_flags.split()):  # A longer one may add to a failover.
             faults += self.during(op.sent - 4 - int(flags[flags.index("--ride-out-s") + 1]), op.sent - 10, {"power", "stop", "cut_bucket"})
+        elif (run := self.notes["run"][0]).has_zones:  # So may the default across zones, once every host is lost.
+            faults += [f for f in self.during(op.sent - 4 - ZONED_RIDE_OUT_S, op.sent - 10, {"power"}) if len(f.hosts) == run.hosts]
+        # A steady machine never sleeps and has no volume, so it needs no bucket.
+        ridden_out_s = ZONED_OUTAGE_S if self.notes["run"][0].has_zones and "--ride-out-s" not in flags and op.name.startswith("steady") else 5
         before = [f for f in self.during(op.sent - 22, op.done) if f.fault not in HARMLESS]
         if not faults:
             promise = "failover" if [f.fault for f in before] in (["kill"], ["power"]) else "all-answer"
@@ -554,7 +559,7 @@ class Judge:
             promise = "drain"
         elif [f.fault for f in before] == ["kill"] and op.sent > faults[0].end and op.via not in faults[0].hosts:
             promise = "quick-failover"
-        elif len(faults) == 1 and faults[0].fault == "outage" and faults[0].end - faults[0].start < 4.6 and not self.during(op.sent - 20, op.done, {"start"}):
+        elif len(faults) == 1 and faults[0].fault == "outage" and faults[0].end - faults[0].start < ridden_out_s - 0.4 and not self.during(op.sent - 20, op.done, {"start"}):
             promise = "ride-out"
         else:
             return

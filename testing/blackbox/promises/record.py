@@ -31,6 +31,7 @@ MIXES = {  # name: (faults at once, pause between them in seconds, faults)
     "last-resorts": (1, 6, "term_twice set_key"),
     "rolling": (1, 3, "roll"), "rolling-crashes": (1, 2, "roll roll roll kill power minority"),
     "zones": (1, 10, "zone_silent zone_silent zone_cut_off zone_cut_off zone_split"),
+    "zones-outage": (1, 22, "zone_wide_outage"),
     "restarts": (1, 3, "restart restart_spoilt restart_spoilt restart_killed restart_killed_and_spoilt"),
     "silent": (1, 12, "stop_long"), "in-place": (1, 3, "upgrade upgrade failed_upgrade"),
     "short-of-cpu": (1, 4, "starve_hard"), "all-short-of-cpu": (1, 8, "starve_all")}
@@ -495,6 +496,7 @@ class Nemesis(Faults):
         faults = {"power": lambda host: self.kill(host, True), "stop_short": lambda host: self.stop(host, 0.2, 1.2),
                   "stop_long": lambda host: self.stop(host, 2.5, 13), "freeze_short": lambda _: self.stop("bucket", 0.5, 4.5),
                   "freeze_long": lambda _: self.stop("bucket", 6, 16), "minority": lambda _: self.split(self.random.randint(1, max(1, (ARGS.hosts - 1) // 2))),
+                  "zone_wide_outage": lambda _: self.stop("bucket", 20, 29.5),
                   "even": lambda _: self.split(ARGS.hosts // 2), "one_way": lambda _: self.split(self.random.randint(1, ARGS.hosts // 2), False),
                   "many": lambda _: self.blackout(_, self.random.randrange(1, ARGS.hosts)),
                   "guest_kill": lambda _: self.guest("guest_kill"), "guest_stop": lambda _: self.guest("guest_stop")}
@@ -527,7 +529,7 @@ def record(arguments, path):
     ARGS, (lanes, _, kinds) = arguments, MIXES[arguments.mix]
     with (importlib.import_module("http2").Http2Fleet if ARGS.http2 else Fleet)(host_flags=ARGS.host_flags.split()) as FLEET:
         HISTORY = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644)
-        write_down(note="run", clock=time.time() - now(), **vars(ARGS))
+        write_down(note="run", clock=time.time() - now(), has_zones="zone_" in (ARGS.faults or kinds), **vars(ARGS))
         steps, stop = multiprocessing.Barrier(ARGS.workers + 1, timeout=300), multiprocessing.Event()
         clients = [multiprocessing.Process(target=client, args=(n, steps, stop), daemon=True) for n in range(ARGS.workers)]
         nemesis = Nemesis((ARGS.faults or kinds).split())

@@ -14,8 +14,10 @@ from trial import Trial, Verdict, main
 
 PERIODS_S = {f"s{number}": period for number, period in enumerate([8, 8, 8, 8, 12, 12, 12, 20, 20, 0, 0])}
 # For how long after a fault no host need make a wake. A dead host's machines may be orphaned for 3 s and 20 s more, or for
-# 7.5 s and 20 s if all died. One that leaves or is cut off hands them over, which may take the 10 s that a request may wait.
+# 7.5 s and 20 s if its monitor died too. One that leaves or is cut off hands them over,
+# which may take the 10 s that a request may wait.
 HOSTLESS_S = {"kill": 23, "power": 27.5, "term": 10, "split": 10, "drain": 0}
+WIPE_S = 38 + 20  # The same if every host died, since these have zones, and so the longer ride-out.
 READING_S = 2  # What a wake and the reading of it may take.
 
 
@@ -38,7 +40,7 @@ class Schedules(Trial):
         while now() < deadline:
             self.call("status", name, "GET", f"/v1/machines/{name}", period=period)
             time.sleep(0.25)
-            deadline = min(deadline, now() + 45) if self.stop.is_set() else INF
+            deadline = min(deadline, now() + WIPE_S + 17) if self.stop.is_set() else INF
 
 
 class SchedulesVerdict(Verdict):
@@ -72,7 +74,8 @@ class SchedulesVerdict(Verdict):
         """By when a wake must have been seen that falls due by `alarm`."""
         for fault in sorted(self.during(-INF, INF), key=lambda fault: fault.start):
             if fault.start < alarm + READING_S:
-                alarm = max(alarm, fault.end + HOSTLESS_S[fault.fault])
+                is_wipe = fault.fault == "power" and len(fault.hosts) == Schedules.HOSTS
+                alarm = max(alarm, fault.end + (WIPE_S if is_wipe else HOSTLESS_S[fault.fault]))
         return alarm + READING_S
 
     def spoilings(self) -> Iterator[tuple]:
