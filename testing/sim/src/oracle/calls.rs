@@ -71,12 +71,15 @@ impl Attempt {
         match &self.outcome {
             None => true,
             Some(Err(failure)) => !failure.is_refusal(),
-            // One of a set of forks may be in doubt, though the call has succeeded.
-            Some(Ok(reply)) => reply
-                .forks
-                .iter()
-                .any(|it| it.as_ref().is_err_and(|it| it.code == Code::Interrupted)),
+            Some(Ok(_)) => false,
         }
+    }
+
+    /// Whether it made a set of forks, and said that the one called `name` may yet be made.
+    fn has_left_in_doubt(&self, name: &Name) -> bool {
+        let Some(Ok(reply)) = &self.outcome else { return false };
+        let mut errors = reply.forks.iter().filter_map(|it| it.as_ref().err());
+        errors.any(|it| it.code == Code::Interrupted && it.message.contains(name.as_str()))
     }
 }
 
@@ -233,7 +236,8 @@ impl Oracle {
         let recent = if self.is_measured { count.saturating_sub(MEASURED_SUSPECTS) } else { 0 };
         let is_suspect = |&index: &usize| {
             let attempt = &self.ledger.attempts[index];
-            attempt.is_open() && self.explains(attempt, name, &effect)
+            (attempt.is_open() || attempt.has_left_in_doubt(name))
+                && self.explains(attempt, name, &effect)
         };
         let mut suspects = Vec::from_iter((recent..count).filter(is_suspect).map(CallId));
         if suspects.is_empty() {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use roost_fence::record::Machine;
 use roost_gossip::Member;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
-use roost_types::{Instant, Name};
+use roost_types::{IncarnationId, Instant, Name};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -27,9 +27,10 @@ use super::hand_over::{prepare, transfer};
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
 use crate::machine::Preconditions;
+use crate::ranking::{cpu_of, is_much_busier};
 use crate::tuning::background::{
-    ANNOUNCE_FOR, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER,
-    OFFERS_AT_ONCE, RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR, STARVED_BELOW,
+    ANNOUNCE_FOR, AWAKE_REPORT_EVERY, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR, LEAVE_STEP_FOR,
+    LOG_WAIT_AFTER, OFFERS_AT_ONCE, PRESSURE_GAP, RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR,
 };
 
 /// Why a host has left with guests whose state may not be in the bucket.
@@ -354,7 +355,8 @@ impl Departure<'_> {
         }
         let offered = async {
             let _turn = self.offers.acquire().await;
-            for taker in self.takers(name) {
+            let mut failed = Vec::new();
+            while let Some(taker) = self.taker(name, &failed) {
                 let (began, _promise) =
                     (env.now(), machines.moves.promise(name, taker.incarnation.id));
                 let is_there = tokio::select! {
@@ -362,11 +364,13 @@ impl Departure<'_> {
                     () = self.stop.told.cancelled() => true,
                     () = env.sleep_until(prepared_by) => true,
                     is_there = prepare(local, name, &taker, prepared_by) => is_there,
+                    () = self.until_swamped(name, &taker, &failed) => continue,
                 };
                 if is_there {
                     preparing = None;
                     transfer(local, name, &taker, true).await;
                 }
+                failed.push(taker.incarnation.id);
                 // A machine that was put off is no fault of the taker's, and others should have their turn.
                 if !machines.owns(name) || machines.was_put_off(name, began) {
                     break;
@@ -382,13 +386,39 @@ impl Departure<'_> {
         }
     }
 
-    /// The takers of a machine, best first. In a rolling restart every other host is about to leave too,
-    /// so one that has restarted already comes first, for as long as it has less than its share.
-    fn takers(&self, name: &Name) -> Vec<Member> {
-        let (local, gossip) = (self.local, self.local.gossip());
-        let mut takers = local.ranking().takers_of_a_move(name);
+    /// Completes once a costly machine's `taker` is so busy that it would not be chosen.
+    async fn until_swamped(&self, name: &Name, taker: &Member, failed: &[IncarnationId]) {
+        loop {
+            self.local.env.sleep_coarsely(AWAKE_REPORT_EVERY).await;
+            if !self.candidates(name, failed).iter().any(|it| it.incarnation == taker.incarnation) {
+                return;
+            }
+        }
+    }
+
+    /// The takers of a machine that have not `failed`, best first. A host whose cores are nearly full
+    /// would never work off a moved guest's backlog, so it is left out while another has much more room.
+    fn candidates(&self, name: &Name, failed: &[IncarnationId]) -> Vec<Member> {
+        let mut takers = self.local.ranking().takers_of_a_move(name);
+        takers.retain(|it| !failed.contains(&it.incarnation.id));
+        if self.local.machines.is_costly_to_move(name) {
+            let ranking = self.local.ranking();
+            let able = takers
+                .iter()
+                .filter(|it| it.summary.condition.is_some() && ranking.fits_well(name, it));
+            let least = able.map(|it| cpu_of(&it.summary)).min().unwrap_or(100);
+            takers.retain(|it| !is_much_busier(&it.summary, least.max(100 - 2 * PRESSURE_GAP)));
+        }
+        takers
+    }
+
+    /// The best of those. In a rolling restart every other host is about to leave too, so one that has
+    /// restarted already comes first, for as long as it has less than its share.
+    fn taker(&self, name: &Name, failed: &[IncarnationId]) -> Option<Member> {
+        let (local, gossip, takers) =
+            (self.local, self.local.gossip(), self.candidates(name, failed));
         if self.is_for_good || !local.machines.is_costly_to_move(name) {
-            return takers;
+            return takers.into_iter().next();
         }
         let owns = |id| gossip.owned_by(id) as f64;
         let slots = takers.iter().map(|it| it.summary.slots as f64).sum::<f64>();
@@ -398,15 +428,12 @@ impl Departure<'_> {
             (owns(id) + local.machines.moves.promised_to(id) as f64) / it.summary.slots as f64
         };
         let (restarted, ranking) = (gossip.newcomers(), local.ranking());
-        let suitable = takers.iter().enumerate().filter(|(_, it)| {
+        let suitable = takers.iter().filter(|it| {
             restarted.contains(&it.incarnation.id)
-                && fullness(it) < owned / slots / STARVED_BELOW
+                && fullness(it) < owned / slots
                 && ranking.fits_well(name, it)
         });
-        if let Some((best, _)) = suitable.min_by(|a, b| fullness(a.1).total_cmp(&fullness(b.1))) {
-            takers[..=best].rotate_right(1);
-        }
-        takers
+        suitable.min_by(|a, b| fullness(a).total_cmp(&fullness(b))).or(takers.first()).cloned()
     }
 
     /// Ends a guest that has not paused, since it would die with its host and lose what it wrote to

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use roost_fence::lease::Renewals;
 use roost_gossip::{Member, Status};
 use roost_types::{IncarnationId, Name};
 
@@ -15,7 +16,9 @@ use super::hand_over::hand_over;
 use crate::local::LocalIncarnation;
 use crate::ranking::{cpu_of, is_much_busier};
 use crate::rate_limit::RateLimit;
-use crate::tuning::background::{FLEET_MOVES_PER_S, OFFERS_AT_ONCE, SHORTEST_BALANCE_ROUND};
+use crate::tuning::background::{
+    FLEET_MOVES_PER_S, OFFERS_AT_ONCE, SETTLE_FOR, SHORTEST_BALANCE_ROUND,
+};
 
 /// For each taker, the share of this host's load that it may be given.
 pub(super) type Room = BTreeMap<IncarnationId, f32>;
@@ -24,14 +27,18 @@ pub(super) type Room = BTreeMap<IncarnationId, f32>;
 /// holds a machine's requests up, so a passing burst must cause none.
 pub async fn shed_when_pressed(local: Arc<LocalIncarnation>) {
     let (env, machines) = (&local.env, &local.machines);
-    let mut pressed = None;
+    let (mut pressed, mut held_until) = (None, env.now());
     while !machines.is_leaving() {
         let interval =
             RateLimit::share(FLEET_MOVES_PER_S, local.membership.live_hosts(), 0).interval();
         env.sleep_coarsely(env.jitter(SHORTEST_BALANCE_ROUND.max(interval))).await;
         let (room, now) = (room_elsewhere(&local), env.now());
+        // A bucket that has just been away has uploads to catch up on, and may go again.
+        if !is_bucket_answering(&local) {
+            held_until = now + SETTLE_FOR.end;
+        }
         pressed = match pressed {
-            _ if room.is_empty() => None,
+            _ if room.is_empty() || now < held_until => None,
             None => Some((now, machines.cpu_times())),
             Some((since, cpu_times)) if now >= since + 3 * SHORTEST_BALANCE_ROUND => {
                 shed(&local, machines.loads_since(&cpu_times), room).await;
@@ -40,6 +47,11 @@ pub async fn shed_when_pressed(local: Arc<LocalIncarnation>) {
             pressed => pressed,
         };
     }
+}
+
+/// A guest that was stopped for a move in an outage would stay so until that had ended.
+fn is_bucket_answering(local: &LocalIncarnation) -> bool {
+    local.lease.is_live() && local.lease.renewals() == Renewals::Timely
 }
 
 /// Moves the busiest of the machines that have these shares of the host's load, for as long as there is
@@ -68,7 +80,10 @@ pub(super) async fn shed(
     let make = |(name, taker): (Name, Member)| async move {
         tracing::info!(machine = %name, to = %taker.incarnation.host, "moving a machine to a host that is less busy");
         metrics::counter!("roost_pressure_moves_total").increment(1);
-        hand_over(local, &name, &taker, || local.machines.may_move_unasked(&name)).await;
+        hand_over(local, &name, &taker, || {
+            is_bucket_answering(local) && local.machines.may_move_unasked(&name)
+        })
+        .await;
     };
     stream::iter(moves).for_each_concurrent(OFFERS_AT_ONCE, make).await;
 }
