@@ -14,7 +14,7 @@ A leaving host handed over up to 64 machines at once, to hosts that were chosen 
 
 ## Fix
 
-[The taker paces a move](../decisions/paced-moves.md), and restarted hosts come first.
+[The taker paces a move](../decisions/paced-moves.md), and restarted hosts come first. **Only the simulator has shown that this is enough:** two real runs on an overloaded computer still stalled, and the change that followed has had none.
 
 ## Tests
 

@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 743: 711 fixed, 18 open, 2 assumed, 12 limit.
+There are 746: 713 fixed, 19 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -766,6 +766,8 @@ There are 743: 711 fixed, 18 open, 2 assumed, 12 limit.
 | P1861 | [A rolling restart of a busy fleet stalls requests](P1861-rolling-restart-stalls-a-busy-fleet.md) | fixed |  |
 | P1862 | [One throttled folder starves a whole host of the bucket](P1862-one-throttled-folder-starves-a-host.md) | fixed |  |
 | P1931 | [`roost webhook ls` got 400](P1931-webhooks-cannot-be-listed.md) | fixed |  |
+| P2040 | [Hosts' cores can still be over 20 points apart 30 s after a fault](P2040-cores-stay-uneven-after-a-kill.md) | open |  |
+| P2041 | [A machine that was shed during an outage of the bucket stopped answering](P2041-shedding-in-an-outage.md) | fixed |  |
 | P2060 | [A conflict on one key slowed all of a host's calls](P2060-conflict-slows-a-host.md) | fixed |  |
 | P2061 | [A store that wants bare ETags was called unsafe](P2061-bare-etags-are-called-unsafe.md) | fixed |  |
 | P2100 | [A program that pip had installed was not found](P2100-installed-tool-is-not-found.md) | fixed |  |
@@ -774,6 +776,7 @@ There are 743: 711 fixed, 18 open, 2 assumed, 12 limit.
 | P2103 | [A command waited for a stream that its client had given up](P2103-command-waits-for-a-silent-host.md) | fixed |  |
 | P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
 | P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |
+| P2180 | [A busy machine that the operator moved came straight back](P2180-moved-machine-comes-back.md) | fixed |  |
 | P2200 | [A connection that was opened ahead ended a server on a bare socket](P2200-empty-connection-ends-a-bare-server.md) | fixed |  |
 | P2201 | [One client that hung up starved a guest's steady clients](P2201-one-hang-up-starves-steady-clients.md) | fixed |  |
 | P2202 | [A server that waited for seconds had requests refused while its guest was busy and short of a core](P2202-long-waits-are-refused-beside-a-build.md) | fixed |  |

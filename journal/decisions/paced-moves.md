@@ -58,9 +58,16 @@ Hashing alone leaves the zones 33 to 40 points apart 30 s after a host is killed
 | A host sheds after | Points apart after a kill | Machines moved with no fault |
 | --- | --- | --- |
 | 15 points for 3 s | 7, 6, 10, 9 | 1, 6, 6, 4 in 40 s, and the p99 rose to 2 s in one run |
-| **15 points for 9 s** | 9, 6, 21, 3 | 0, 3, 3, 3 in 100 s |
+| 15 points for 9 s | 9, 6, 21, 3 | 0, 3, 3, 3 in 100 s |
 | 20 points for 9 s | 17, 20, 28, 20 | 2, 3, 4, 2 |
 | 15 points for 6 s, averaged for twice as long | 22, 18, 22, 32 | 7, 2, 4, 2 |
+| 15 points for 9 s, also to a taker that has not settled, seeds 0 to 5 | 8, 11, 6, 6, 22, 8 | 6, 8, 5, 6, 5, 8, and the p99 reached 1.1 s |
+| **the same with 20 points** | 31, 17, 20, 19 | 3, 3, 1, 0 |
+
+So the target of 20 points is [missed](../bugs/P2040-cores-stay-uneven-after-a-kill.md), for the sake of a calm fleet's p99.
+
+**Placing by pressure made a herd.** At first a machine went to its second choice if the first was 15 points busier. A lost zone's machines are all placed on the same stale figures, and
+3 simulated runs of 6 then left 18 to 39 requests unserved. With 45 points none did. It is now 40.
 
 **Shedding has a price.** Each move holds a busy machine's requests for a second. After a kill the fleet was as usual in 4 to 8 s without it, and in 24 to 29 s with it.
 Only Linux machines are shed, or placed by pressure, since only their guests have a meter.
@@ -68,3 +75,17 @@ Only Linux machines are shed, or placed by pressure, since only their guests hav
 ## A deadline for an exit
 
 `--exit-within-s` shares its time out in eighths, with no constant of its own. Without it, a guest's 45 s for its requests now count from its own turn, so that pacing cuts no request.
+
+## Real hosts
+
+**The target has not been shown on real hosts.** Both runs were on a computer whose load was 70 to 110 from other work, with development builds, at a fixed rate. Hosts' pressure was 0.5 to 0.9 before the restart, so the fleet was at or past its peak.
+Each waited only for `/healthz`. No answer was wrong.
+
+| Build | Requests a second | Usual p99 | It took | p99 | Unserved | Moved twice |
+| --- | --- | --- | --- | --- | --- | --- |
+| an early one, with no limit on a guest's requests | 50 | 0.5 s | 139 s | 25.8 s | 3 of 7,227 | 15 |
+| `8bb18f86` | 45 | 2.3 s | 156 s | 20.9 s | 1 of 7,334 | 19 |
+
+In both, the first host was given most of the second's machines, and its zone's cores were then full for 50 s or more. After that the p99 of each 5 s was mostly 0.4 to 2.3 s.
+The simulator has more to spare, and had not shown it. Since then a restarted host comes first only up to its share, and not a quarter more, and a taker whose pressure is 80 or more is passed over.
+That has run only in the simulator, where a restart that waits for `settled` has a p99 of 1.2, 1.3, 1.1 and 1.2 s, takes 113 to 121 s, and moves 20 or 21 machines twice.

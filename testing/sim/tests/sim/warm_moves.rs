@@ -41,3 +41,25 @@ fn a_machine_that_is_handed_over_reads_only_its_last_commit_from_the_bucket() {
         });
     }
 }
+
+/// P2180.
+#[test]
+fn a_busy_machine_that_the_operator_moves_does_not_come_straight_back() {
+    scenario_times(2, hosts(3), async |world| {
+        let names = populate(world, "m", 1, 0).await;
+        for _ in 0..6 {
+            let (owner, _) = owner_and_others(world, &names[0]);
+            let (node, machine) = (owner.node().expect("it is up"), names[0].clone());
+            let moving = owner
+                .process
+                .run(async move { node.move_machine((&machine).into()).await.is_ok() });
+            let requests = async {
+                for _ in 0..200 {
+                    count_at(world, &owner, &names[0]).await.expect("it is only held");
+                }
+            };
+            assert_eq!(futures::join!(moving, requests).0, Some(true));
+            assert!(!is_on(world, &names[0], &owner));
+        }
+    });
+}

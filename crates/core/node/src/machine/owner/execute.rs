@@ -52,7 +52,7 @@ impl Owner<'_> {
             Command::Expire => self.drop_expired(),
             Command::AwaitSuperseded { birth, epoch } => self.await_longer(birth, epoch),
             Command::Wake => return self.wake_for_call(reply).await,
-            Command::Release { .. } => return self.release(by, reply).await,
+            Command::Release { .. } => return self.release_for(&command, by, reply).await,
             Command::Restore { .. } | Command::Delete | Command::Reboot => {
                 unreachable!("it ends the guest")
             }

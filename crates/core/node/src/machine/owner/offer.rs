@@ -7,10 +7,11 @@ use std::sync::{Arc, OnceLock};
 
 use roost_gossip::Member;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Instant, Name};
+use roost_types::{Code, IncarnationId, Instant, Name};
 
-use super::Owner;
-use crate::calls::{Answer, Call, Command, RouteError};
+use super::{Owner, Step};
+use crate::calls::{Answer, Call, Command, Report, RouteError};
+use crate::machine::log_writer::Reply;
 use crate::machine::table::Machines;
 use crate::ranking::Ranking;
 use crate::tuning::machine::{FAILED_OFFER_COUNTS_FOR, OFFER_INTERVAL, OFFERS_BEFORE_BOOT};
@@ -21,6 +22,23 @@ pub(super) struct Offer {
 }
 
 impl Owner<'_> {
+    /// Carries out a `Release`. A move that the operator asked for has not passed through this host, and
+    /// goes to the best other taker. With no heir named, the machine's next request could bring it back.
+    pub(super) async fn release_for(
+        &mut self,
+        command: &Command,
+        by: Instant,
+        reply: Reply<Report>,
+    ) -> Step {
+        let (machines, name) = (self.context.machines.clone(), self.context.name.clone());
+        let is_operators = matches!(command, Command::Release { even_if_awake: true })
+            && !machines.is_draining()
+            && machines.moves.heir_of(&name).is_none();
+        let heir = is_operators.then(|| best_other_taker(&machines, &name)).flatten();
+        let _promise = heir.map(|heir| machines.moves.promise(&name, heir));
+        self.release(by, reply).await
+    }
+
     /// Puts a wake off while a host that can resume the memory may yet take the machine.
     pub(super) fn offer_before_boot(&mut self) -> Result<(), RouteError> {
         let (machines, name) = (&self.context.machines, &self.context.name);
@@ -44,6 +62,12 @@ impl Owner<'_> {
         let why = format!("machine {name} is moving to a host that can resume its memory");
         Err(RouteError::Later(Code::Unavailable.because(why)))
     }
+}
+
+fn best_other_taker(machines: &Machines, name: &Name) -> Option<IncarnationId> {
+    let (me, detector) = (machines.lease().incarnation().id, machines.detector());
+    let ranking = Ranking { me, gossip: machines.gossip(), detector: &detector, machines };
+    ranking.takers_of_a_move(name).into_iter().map(|it| it.incarnation.id).find(|&it| it != me)
 }
 
 fn takers(machines: &Machines, name: &Name) -> Vec<Member> {
