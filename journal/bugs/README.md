@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 746: 713 fixed, 19 open, 2 assumed, 12 limit.
+There are 749: 716 fixed, 19 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -776,6 +776,9 @@ There are 746: 713 fixed, 19 open, 2 assumed, 12 limit.
 | P2103 | [A command waited for a stream that its client had given up](P2103-command-waits-for-a-silent-host.md) | fixed |  |
 | P2140 | [A machine's status was `unknown` or `orphaned` in the middle of a planned move](P2140-status-of-a-moving-machine.md) | fixed |  |
 | P2141 | [A whole gRPC answer could break if its server closed straight after it](P2141-grpc-answer-breaks-when-its-server-closes.md) | fixed |  |
+| P2160 | [Peers dialled a host again and again while its hypervisor withheld its time](P2160-peers-redial-a-slow-computer.md) | fixed |  |
+| P2161 | [A host whose time was withheld kept its machines and its clients](P2161-host-does-not-notice-withheld-time.md) | fixed |  |
+| P2162 | [Many hosts resigned as slow while the fleet was absorbing a lost zone](P2162-hosts-resign-while-a-zone-is-lost.md) | fixed |  |
 | P2180 | [A busy machine that the operator moved came straight back](P2180-moved-machine-comes-back.md) | fixed |  |
 | P2200 | [A connection that was opened ahead ended a server on a bare socket](P2200-empty-connection-ends-a-bare-server.md) | fixed |  |
 | P2201 | [One client that hung up starved a guest's steady clients](P2201-one-hang-up-starves-steady-clients.md) | fixed |  |

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use roost_sim::peak::{Fault, Report, Scenario, Second, Traffic, fleet};
-use roost_sim::{Hardware, Setup};
+use roost_sim::{Bursts, Hardware, Setup};
 
 /// With the system's allocator, 400 hosts spend a third of their time in `malloc`.
 #[global_allocator]
@@ -13,7 +13,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const HEADER: &str = "\
 | fault | leases taken: victims', others'; resigned | memories lost | never served, wasted | refusals (502s) | refusal p99, slowest \
-| p99: calm wakes | victims | other wakes | wakes 15 s after \
+| p99: calm wakes | victims | other wakes | wakes from 20 s on: victims', others' | wakes 15 s after \
 | p99 of all: usual, troubled | usual after | CPU %: calm, most \
 | bucket calls/s: calm, most | gossip kB/s: calm, most \
 | it took | moved once, twice, thrice | CPU spread 30 s after |";
@@ -57,6 +57,8 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         load_percent: 100,
         popular_per_s: 0,
     };
+    let withheld =
+        |runs_ms, withheld_ms| scenario(Fault::Withhold(Bursts { runs_ms, withheld_ms }), 0, 30);
     let two_cores = Some(Hardware { computers: 1, cores: 2, bucket_servers: 2 });
     let crowded = Scenario {
         setup: Setup { hardware: two_cores, ..fleet(48) },
@@ -81,6 +83,9 @@ fn scenarios(args: &Args) -> Vec<(&'static str, Scenario)> {
         ("wiped", scenario(Fault::Wipe, 0, 0)),
         ("starved", scenario(Fault::Starve, 0, 60)),
         ("two-cores", crowded),
+        ("withheld-half", withheld(300, 300)),
+        ("withheld-most", withheld(40, 360)),
+        ("third-lost", scenario(Fault::Lose, args.hosts / 3, 0)),
         ("busy-none", busy(Fault::None, 60)),
         ("busy-roll", busy(Fault::Roll, 130)),
         ("busy-roll-settled", busy(Fault::RollSettled, 130)),
@@ -144,6 +149,7 @@ fn cells(report: &Report) -> Vec<String> {
         time(report.calm_p99),
         time(report.victims_p99),
         time(report.others_p99),
+        format!("{}, {}", time(report.lasting_p99.0), time(report.lasting_p99.1)),
         time(report.recovered_p99),
         format!("{}, {}", time(report.usual_p99), time(report.all_p99)),
         time(report.usual_after),

@@ -11,8 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_node::Node;
 use roost_peer::{
-    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
-    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, REDIAL_AFTER,
+    BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
+    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, PONG_DUE_AFTER, REQUEST_ACK_TIMEOUT_MS,
 };
 use roost_types::Runtime;
 use tokio::sync::Notify;
@@ -21,7 +21,6 @@ use crate::costs;
 use crate::cpu::{charge, spend};
 use crate::executor::ProcessId;
 use crate::network::Port;
-use crate::world::Host;
 
 /// How often a host looks over its connections.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +32,13 @@ pub enum Purpose {
     Forward,
     /// A call, which always waits for a dial.
     Call,
+}
+
+/// Why an attempt to reach a peer failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Failure {
+    Refused,
+    TimedOut,
 }
 
 /// One host's state for each peer. Its times are true times.
@@ -50,6 +56,7 @@ pub struct Peer {
     /// When the last dial that failed had begun.
     failed_dial: Option<Duration>,
     fail_fast_until: Duration,
+    late_handshakes: u32,
     changed: Arc<Notify>,
 }
 
@@ -85,11 +92,11 @@ impl Port {
         loop {
             let changed = self.peer(to, |peer| peer.changed.clone());
             let changed = changed.notified();
-            let redial_at = match self.check(to, requested) {
+            let pong_due = match self.check(to, requested) {
                 Ok(()) => return true,
-                Err(pinged_at) => pinged_at.map(|at| at + REDIAL_AFTER),
+                Err(pinged_at) => pinged_at.map(|at| at + PONG_DUE_AFTER),
             };
-            if let Some(at) = redial_at.filter(|at| self.world.now() < *at) {
+            if let Some(at) = pong_due.filter(|at| self.world.now() < *at) {
                 self.world.executor.within(at - self.world.now(), changed).await;
                 continue;
             }
@@ -160,56 +167,84 @@ impl Port {
     }
 
     async fn dial(self, to: SocketAddr) {
-        let (world, began) = (&self.world, self.world.now());
-        // The peer's kernel acknowledges a ping however busy the peer is.
-        let is_only_slow = self.is_open(to)
-            && self.peer(to, |peer| {
-                let is_recent = |pinged| began - pinged < BEAR_WITH_SLOW_PEER_FOR;
-                peer.connected_to.is_some() && peer.pinged_at.is_some_and(is_recent)
-            });
-        if !is_only_slow {
-            if self.peer(to, |peer| peer.connected_to.is_some()) && !self.is_open(to) {
-                world.executor.sleep(ACK_DELAY).await;
+        let began = self.world.now();
+        let patience = if self.is_acknowledged(to) {
+            BEAR_WITH_SLOW_PEER_FOR
+        } else {
+            Duration::from_millis(REQUEST_ACK_TIMEOUT_MS.into())
+        };
+        let may_work = self.peer(to, |peer| {
+            peer.connected_to.is_some() && peer.pinged_at.is_some_and(|it| began - it < patience)
+        });
+        let outcome = if may_work { self.await_pong(to).await } else { self.make_new(to).await };
+        self.peer(to, |peer| {
+            peer.is_dialling = false;
+            match outcome {
+                Ok(None) => {}
+                Ok(connected_to) => {
+                    (peer.connected_to, peer.fail_fast_until) = (connected_to, Duration::ZERO);
+                    peer.late_handshakes = 0;
+                }
+                Err(failure) => self.fail(peer, began, failure),
             }
-            world.oracle().count("dials");
-            spend(costs::DIAL).await;
+            peer.changed.notify_waiters();
+        });
+        if let Ok(Some(_)) = outcome {
+            self.heard(to);
         }
-        let is_listening = |host: Arc<Host>| host.node().is_some();
-        let handshake = async {
+    }
+
+    fn fail(&self, peer: &mut Peer, began: Duration, failure: Failure) {
+        peer.failed_dial = peer.failed_dial.max(Some(began));
+        if failure == Failure::TimedOut {
+            peer.fail_fast_until = self.world.now() + FAIL_FAST_PERIOD;
+        }
+        peer.changed.notify_waiters();
+    }
+
+    /// The peer's kernel acknowledges a ping however busy the peer is.
+    fn is_acknowledged(&self, to: SocketAddr) -> bool {
+        self.is_open(to) && self.world.withheld_for(to).is_zero()
+    }
+
+    /// Gives the old connection the time of a dial. It is None if that has ended meanwhile.
+    async fn await_pong(&self, to: SocketAddr) -> Result<Option<ProcessId>, Failure> {
+        let (executor, changed) = (&self.world.executor, self.peer(to, |it| it.changed.clone()));
+        if self.is_acknowledged(to) {
+            self.process.spawn(Box::pin(self.clone().ping(to)));
+        }
+        let is_late = !self.is_open(to) || self.world.withheld_for(to) > CONNECT_TIMEOUT;
+        let limit = if is_late { CONNECT_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        executor.within(limit, changed.notified()).await.ok_or(Failure::TimedOut)?;
+        Ok(self.peer(to, |peer| peer.connected_to))
+    }
+
+    async fn make_new(&self, to: SocketAddr) -> Result<Option<ProcessId>, Failure> {
+        let world = &self.world;
+        world.oracle().count("dials");
+        spend(costs::DIAL).await;
+        if !self.is_open(to) || world.withheld_for(to) > CONNECT_TIMEOUT {
+            world.executor.sleep(CONNECT_TIMEOUT).await;
+            return Err(Failure::TimedOut);
+        }
+        world.listener(to).and_then(|host| host.node()).ok_or(Failure::Refused)?;
+        let mut handshake = std::pin::pin!(async {
             spend(costs::HANDSHAKE / 2).await;
             self.round_trip(to, costs::DIAL + costs::HANDSHAKE).await?;
             spend(costs::HANDSHAKE / 2).await;
             self.round_trip(to, Duration::ZERO).await
-        };
-        let (connected_to, has_timed_out) = if is_only_slow {
-            let changed = self.peer(to, |peer| peer.changed.clone());
-            self.process.spawn(Box::pin(self.clone().ping(to)));
-            let outcome = world.executor.within(HANDSHAKE_TIMEOUT, changed.notified()).await;
-            (outcome.and_then(|()| self.peer(to, |peer| peer.connected_to)), outcome.is_none())
-        } else if !self.is_open(to) {
-            world.executor.sleep(CONNECT_TIMEOUT).await;
-            (None, true)
-        } else if world.listener(to).is_some_and(is_listening) {
-            let outcome = world.executor.within(HANDSHAKE_TIMEOUT, handshake).await;
-            (outcome.flatten(), outcome.is_none())
-        } else {
-            (None, false)
-        };
-        self.peer(to, |peer| {
-            peer.is_dialling = false;
-            if connected_to.is_some() {
-                (peer.connected_to, peer.fail_fast_until) = (connected_to, Duration::ZERO);
-            } else {
-                peer.failed_dial = Some(began);
-            }
-            if has_timed_out {
-                peer.fail_fast_until = world.now() + FAIL_FAST_PERIOD;
-            }
-            peer.changed.notify_waiters();
         });
-        if connected_to.is_some() {
-            self.heard(to);
+        let late = self.peer(to, |peer| peer.late_handshakes);
+        let most = 1 + BEAR_WITH_SLOW_PEER_FOR.div_duration_f64(HANDSHAKE_TIMEOUT) as u32;
+        for _ in 0..2_u32.saturating_pow(late).min(most) {
+            let began = world.now();
+            match world.executor.within(HANDSHAKE_TIMEOUT, &mut handshake).await {
+                Some(answerer) => return answerer.map(Some).ok_or(Failure::Refused),
+                None => self.peer(to, |peer| self.fail(peer, began, Failure::TimedOut)),
+            }
         }
+        self.peer(to, |peer| peer.late_handshakes += 1);
+        Err(Failure::TimedOut)
     }
 
     /// Dials the live peers that have no connection, one at a time.

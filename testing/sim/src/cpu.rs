@@ -67,6 +67,8 @@ struct Scheduler {
     /// as having run this much, so that it cannot save up by sleeping.
     floor: Duration,
     used: Duration,
+    /// Until when its hypervisor withholds its time.
+    withheld_until: Duration,
 }
 
 impl Computer {
@@ -78,6 +80,17 @@ impl Computer {
     /// The time that its cores have spent running threads, between them.
     pub fn used(&self) -> Duration {
         self.scheduler.lock().used
+    }
+
+    /// Lets nothing on it run for `length`, not even its kernel.
+    pub(crate) async fn withhold(&self, length: Duration) {
+        self.scheduler.lock().withheld_until = self.executor.now() + length;
+        self.executor.sleep(length).await;
+    }
+
+    /// How long it is until it runs again.
+    pub(crate) fn withheld_for(&self) -> Duration {
+        self.scheduler.lock().withheld_until.saturating_sub(self.executor.now())
     }
 
     /// How many threads are waiting for a core.
@@ -110,6 +123,15 @@ impl Thread {
 
     /// Waits until it has a core, and some of its time slice left.
     async fn take_core(&mut self) -> Duration {
+        let slice_left = self.await_turn().await;
+        let withheld_for = self.computer.withheld_for();
+        if !withheld_for.is_zero() {
+            holding_a_core(self.computer.executor.sleep(withheld_for)).await;
+        }
+        slice_left
+    }
+
+    async fn await_turn(&mut self) -> Duration {
         if let Some(left) = self.slice_left.filter(|left| !left.is_zero()) {
             return left;
         }

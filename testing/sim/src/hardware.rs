@@ -32,6 +32,15 @@ pub struct Hardware {
     pub bucket_servers: usize,
 }
 
+/// How a hypervisor deals out a computer's time. Each span is between half and one and a half times this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bursts {
+    /// For how long it runs.
+    pub runs_ms: u64,
+    /// For how long it then stands still, with its kernel and so its network.
+    pub withheld_ms: u64,
+}
+
 /// The computers and servers of one simulation.
 #[derive(Default)]
 pub struct Equipment {
@@ -121,6 +130,30 @@ impl World {
             _ = futures::future::join_all(spinners) => {}
             never = self.excuse_hosts_on(computer) => match never {},
         }
+    }
+
+    /// Has a hypervisor withhold the time of the computer of `host` in `bursts`, for `length`.
+    pub async fn withhold(&self, host: &Host, bursts: Bursts, length: Duration) {
+        let Some(computer) = self.computer_at(host.address()) else { return };
+        tracing::info!(name = %host.name, ?bursts, "withholding a computer's time");
+        let end = self.now() + length;
+        let about = |ms: u64| self.chance.millis(ms / 2..ms * 3 / 2);
+        let withholding = async {
+            while self.now() < end {
+                computer.withhold(about(bursts.withheld_ms)).await;
+                self.executor.sleep(about(bursts.runs_ms)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = withholding => {}
+            never = self.excuse_hosts_on(computer) => match never {},
+        }
+    }
+
+    /// How long it is until the kernel at `address` can acknowledge a packet.
+    pub(crate) fn withheld_for(&self, address: SocketAddr) -> Duration {
+        self.computer_at(address).map_or(Duration::ZERO, Computer::withheld_for)
     }
 
     /// Tells the oracle which hosts are on `computer`, where a thread now has to wait for a core.

@@ -46,7 +46,7 @@ pub use client::{Ask, Call, Failure, Reply};
 pub use cpu::Computer;
 pub use executor::ProcessId;
 pub use guest::{FileWriter, SimGuest, Work};
-pub use hardware::Hardware;
+pub use hardware::{Bursts, Hardware};
 pub use link::{NarrowLink, Queue};
 pub use nemesis::Nemesis;
 pub use network::NetworkFault;

@@ -181,6 +181,11 @@ impl Node {
         self.host.roll_caller.is_in_minority()
     }
 
+    /// Whether it is much slower than most of the fleet, so that clients are better served elsewhere.
+    pub fn is_struggling(&self) -> bool {
+        self.host.roll_caller.is_struggling()
+    }
+
     /// Whether the replica says that a machine is deleted, or that a host at another address owns it.
     pub fn is_deleted_or_elsewhere(&self, name: &Name) -> bool {
         let gossip = &self.host.gossip;

@@ -39,9 +39,9 @@ pub use message::{Broken, Content, ContentStream, MAX_WHOLE_BYTES, Message, Piec
 pub use recipient::Recipient;
 pub use server::{Handler, PeerPort, PeerSockets};
 pub use tuning::{
-    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
-    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, RECEIPT_AHEAD, REDIAL_AFTER, STREAM_ACK_TIMEOUT_MS,
-    WINDOW_BYTES,
+    BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, DIAL_AHEAD_PAUSE, FAIL_FAST_PERIOD,
+    HANDSHAKE_TIMEOUT, PING_AFTER_SILENCE, PONG_DUE_AFTER, RECEIPT_AHEAD, REQUEST_ACK_TIMEOUT_MS,
+    STREAM_ACK_TIMEOUT_MS, WINDOW_BYTES,
 };
 
 /// Counts something that arrived on the peer port and was thrown away.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,9 +25,9 @@ use crate::exchange::Exchange;
 use crate::frame::{Envelope, Frame, PROTOCOL_VERSION, Purpose};
 use crate::socket::{OutboundSocket, SocketHandle};
 use crate::tuning::{
-    ACK_DELAY, BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, HANDSHAKE_TIMEOUT,
-    MAX_IDLE_DRIFT, MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_DEAD_PEER_AFTER, PING_TIMEOUT,
-    RECEIPT_GRACE, REDIAL_AFTER,
+    BEAR_WITH_SLOW_PEER_FOR, CONNECT_TIMEOUT, FAIL_FAST_PERIOD, HANDSHAKE_TIMEOUT, MAX_IDLE_DRIFT,
+    MAX_SEND_ATTEMPTS, OVERDUE_PING_INTERVAL, PING_DEAD_PEER_AFTER, PING_TIMEOUT, PONG_DUE_AFTER,
+    RECEIPT_GRACE, REQUEST_ACK_TIMEOUT_MS,
 };
 use crate::{Message, Receipt, Recipient, RequestBody};
 
@@ -39,6 +40,8 @@ struct State {
     /// When the last dial that failed had begun.
     failed_dial: Option<Instant>,
     fail_fast_until: Instant,
+    /// How many handshakes have timed out since the peer was last reached.
+    late_handshakes: u32,
 }
 
 pub struct Peer {
@@ -129,21 +132,23 @@ impl Peer {
             let connection = self.current();
             let heard_or_ended =
                 connection.as_ref().map(|connection| connection.heard_or_ended.notified());
-            let redial_at = match connection
+            let pong_due = match connection
                 .as_ref()
                 .map(|connection| connection.check(requested, envelope.deadline))
             {
                 Some(Ok(())) => return connection.clone(),
-                Some(Err(pinged)) => Some(pinged + REDIAL_AFTER).filter(|at| self.env.now() < *at),
+                Some(Err(pinged)) => {
+                    Some(pinged + PONG_DUE_AFTER).filter(|at| self.env.now() < *at)
+                }
                 None => None,
             };
-            if redial_at.is_none() && !self.dial_for(requested, envelope.purpose) {
+            if pong_due.is_none() && !self.dial_for(requested, envelope.purpose) {
                 return None;
             }
             tokio::select! {
                 () = dialled => {}
                 Some(()) = OptionFuture::from(heard_or_ended) => {}
-                Some(()) = OptionFuture::from(redial_at.map(|at| self.env.sleep_until(at))) => {}
+                Some(()) = OptionFuture::from(pong_due.map(|at| self.env.sleep_until(at))) => {}
             }
         }
     }
@@ -174,35 +179,48 @@ impl Peer {
         is_new
     }
 
-    /// Makes a new connection, unless the old one works and only the peer is slow. A handshake
+    /// Makes a new connection, unless the old one may still work and the peer only be slow. A handshake
     /// would then wait in the same queue as the ping, and with one from every host of the fleet
-    /// that queue would never shrink. So the ping is given the time that a handshake would have.
+    /// that queue would never shrink. So the ping is given the time that a dial would have.
     async fn reconnect(&self) -> io::Result<Option<Arc<Connection>>> {
         let now = self.env.now();
-        let Some(old) = self.working_connection().await else {
+        let Some((old, socket)) = self.working_connection() else {
             let outcome = self.dial().await;
             let label = if outcome.is_ok() { "made" } else { "failed" };
             metrics::counter!("roost_peer_dials_total", "outcome" => label).increment(1);
             return outcome.map(Some);
         };
         // If the network has failed since the last ping, this one stays unacknowledged.
-        old.state.lock().send(&Frame::Ping);
-        if old.is_responsive(now, stretched(&self.env, HANDSHAKE_TIMEOUT)).await || old.is_retired()
-        {
+        if socket.is_acknowledged() {
+            old.state.lock().send(&Frame::Ping);
+        }
+        let is_settled_within = async |limit| {
+            old.is_retired()
+                || old.is_responsive(now, stretched(&self.env, limit)).await
+                || old.is_retired()
+        };
+        if is_settled_within(CONNECT_TIMEOUT).await {
+            return Ok(None);
+        }
+        if !socket.is_acknowledged() {
+            self.unblock_if_heard();
+            self.blocked.on_dial(self.address, false);
+        } else if is_settled_within(HANDSHAKE_TIMEOUT - CONNECT_TIMEOUT).await {
             return Ok(None);
         }
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    /// The old connection, if the peer has answered after all, or its kernel has taken the ping.
-    async fn working_connection(&self) -> Option<Arc<Connection>> {
+    /// The old connection, unless its ping has been out for so long that a new one may do better.
+    fn working_connection(&self) -> Option<(Arc<Connection>, SocketHandle)> {
         let (old, socket) = (self.current()?, self.state.lock().socket.clone()?);
-        let is_recent = |pinged| self.env.now() - pinged < BEAR_WITH_SLOW_PEER_FOR;
-        if !socket.is_acknowledged() {
-            self.env.sleep(ACK_DELAY).await;
-        }
-        let works = old.pinged().is_none_or(|it| is_recent(it) && socket.is_acknowledged());
-        works.then_some(old)
+        let patience = match socket.is_acknowledged() {
+            true => self.env.jitter(2 * BEAR_WITH_SLOW_PEER_FOR),
+            // A kernel is late too when its hypervisor withholds its time. But a connection that has
+            // a stream outlasts a cut, and TCP backs off, so it may stay silent long after that.
+            false => Duration::from_millis(REQUEST_ACK_TIMEOUT_MS.into()),
+        };
+        old.pinged().is_none_or(|it| self.env.now() - it < patience).then_some((old, socket))
     }
 
     /// Takes the outcome of [`Peer::reconnect`], which is None if nothing new was made.
@@ -211,20 +229,54 @@ impl Peer {
         state.is_dialling = false;
         match outcome {
             Ok(connection) => {
-                state.fail_fast_until = Instant::default();
+                (state.fail_fast_until, state.late_handshakes) = (Instant::default(), 0);
                 connection
                     .and_then(|new| state.connection.replace(new))
                     .inspect(|old| old.retire());
             }
             Err(error) => {
                 tracing::debug!(peer = %self.address, %error, "cannot connect");
-                state.failed_dial = Some(began);
-                if error.kind() == io::ErrorKind::TimedOut {
-                    state.fail_fast_until = self.env.now() + FAIL_FAST_PERIOD;
-                }
+                self.note_failure(&mut state, began, error.kind() == io::ErrorKind::TimedOut);
             }
         }
         self.dialled.notify_waiters();
+    }
+
+    /// Fails the requests that were waiting when an attempt `began`.
+    fn note_failure(&self, state: &mut State, began: Instant, has_timed_out: bool) {
+        state.failed_dial = state.failed_dial.max(Some(began));
+        if has_timed_out {
+            state.fail_fast_until = self.env.now() + FAIL_FAST_PERIOD;
+        }
+    }
+
+    /// Gives a `handshake` about twice as long as the last that timed out. One that is given up costs a
+    /// slow peer as much as one that succeeds, and every host of the fleet makes them.
+    /// Requests wait no longer for that: to them, each timeout's worth is a dial that has failed.
+    async fn await_handshake<T>(&self, handshake: impl Future<Output = T>) -> io::Result<T> {
+        let late = self.state.lock().late_handshakes;
+        let extra = HANDSHAKE_TIMEOUT.saturating_mul(2_u32.saturating_pow(late) - 1);
+        let extra = self.env.jitter(extra.min(BEAR_WITH_SLOW_PEER_FOR));
+        let (mut handshake, mut began) = (pin!(handshake), self.env.now());
+        let last_begins = began + extra;
+        loop {
+            let limit = stretched(&self.env, HANDSHAKE_TIMEOUT);
+            match timeout(limit, &mut handshake).await {
+                Ok(_) if self.env.now() - began > limit => {
+                    return Err(io::Error::other(
+                        "this host stalled, so the clock's reading is old",
+                    ));
+                }
+                Ok(outcome) => return Ok(outcome),
+                Err(elapsed) if late == 0 || self.env.now() > last_begins + limit / 2 => {
+                    self.state.lock().late_handshakes += 1;
+                    return Err(elapsed.into());
+                }
+                Err(_) => self.note_failure(&mut self.state.lock(), began, true),
+            }
+            began = self.env.now();
+            self.dialled.notify_waiters();
+        }
     }
 
     async fn dial(&self) -> io::Result<Arc<Connection>> {
@@ -233,7 +285,6 @@ impl Peer {
         self.unblock_if_heard();
         self.blocked.on_dial(self.address, matches!(connected, Ok(Ok(_))));
         let (stream, socket) = connected??;
-        let (began, limit) = (self.env.now(), stretched(&self.env, HANDSHAKE_TIMEOUT));
         let handshake = async {
             let mut stream = Box::new(self.tls.connect(self.address.ip().into(), stream).await?);
             match stream.read_u8().await? {
@@ -241,16 +292,12 @@ impl Peer {
                 other => Err(io::Error::other(format!("it speaks peer protocol {other}"))),
             }
         };
-        let (reading, stream) = timeout(limit, handshake).await?.inspect_err(|error| {
+        let (reading, stream) = self.await_handshake(handshake).await?.inspect_err(|error| {
             if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other) {
                 tracing::warn!(peer = %self.address, %error, "a peer has another key or version");
             }
         })?;
-        let now = self.env.now();
-        if now - began > limit {
-            return Err(io::Error::other("this host stalled, so the clock's reading is old"));
-        }
-        let clock = PeerClock::new(Instant::from_nanos(reading), now);
+        let clock = PeerClock::new(Instant::from_nanos(reading), self.env.now());
         let connection = Connection::new(self.env.clone(), Some(clock));
         let running = connection.clone();
         self.state.lock().socket = Some(socket.clone());

@@ -49,13 +49,11 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The accepting host waits longer, so that the dialling host is the one to give up.
 pub const ACCEPTED_HANDSHAKE_TIMEOUT: Duration = fraction(HANDSHAKE_TIMEOUT, 2, 1);
-/// When a ping has been unanswered for this long, a new connection is tried too. TCP backs off in a
-/// partition, so the old connection could stay silent long after the partition has healed.
-pub const REDIAL_AFTER: Duration = Duration::from_millis(50);
-/// The peer's kernel is first given this much longer to acknowledge the ping. Linux takes 40 ms.
-pub const ACK_DELAY: Duration = Duration::from_millis(50);
+/// When a ping has been unanswered for this long, its connection is in doubt.
+pub const PONG_DUE_AFTER: Duration = Duration::from_millis(50);
 /// No new connection is tried while the peer's kernel acknowledges the pings, unless they have been
-/// unanswered for this long. The acknowledgements might be those of a proxy.
+/// unanswered for one to three times this long. The acknowledgements might be those of a proxy. A
+/// handshake with a slow peer may take about this much longer too.
 pub const BEAR_WITH_SLOW_PEER_FOR: Duration = fraction(HANDSHAKE_TIMEOUT, 5, 1);
 /// After a dial has timed out, forwarded requests fail at once for this long while dials go on in
 /// the background, so only the first of them waits to learn of a partition. Calls always wait for

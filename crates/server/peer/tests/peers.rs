@@ -469,6 +469,59 @@ async fn a_peer_that_is_slow_to_read_is_not_burdened_with_a_new_connection() {
     assert!(listener.accept().now_or_never().is_none());
 }
 
+/// P2160. The far end's buffer is full, so its kernel acknowledges no more, as if it had no time to.
+#[tokio::test]
+async fn a_peer_whose_kernel_is_late_is_not_burdened_with_a_new_connection() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(8).unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut first = a.call(address, "in time").boxed();
+    let mut near = tokio::select! {
+        accepted = listener.accept() => accepted.unwrap().0,
+        outcome = &mut first => panic!("{outcome:?} came from nowhere"),
+    };
+    let mut far = TcpStream::connect(b.address).await.unwrap();
+    tokio::select! {
+        outcome = first => drop(outcome.unwrap()),
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the connection ended"),
+    }
+    let (began, head) = (a.env.now(), Bytes::new());
+    let body = RequestBody::Buffered(vec![0; 100_000].into());
+    let deadline = began + Duration::from_millis(100);
+    assert!(a.peer_client.forward(address, None, &head, &body, deadline).await.is_err());
+    assert_eq!(a.call(address, "free to go elsewhere").await, Err(NotDelivered));
+    let has_dialled = listener.accept().now_or_never().is_some();
+    // On a busy computer the test may take so long that a dial is due.
+    assert!(
+        !has_dialled
+            || a.env.now() - began
+                >= Duration::from_millis(roost_peer::REQUEST_ACK_TIMEOUT_MS.into())
+    );
+}
+
+/// P2160.
+#[tokio::test]
+async fn a_peer_that_takes_seconds_over_every_handshake_is_reached_after_a_few() {
+    let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, to) = (listener.local_addr().unwrap(), b.address);
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                tokio::time::sleep(roost_peer::HANDSHAKE_TIMEOUT * 5 / 2).await;
+                let mut far = TcpStream::connect(to).await.unwrap();
+                tokio::io::copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    assert_eq!(a.call(address, "not held up").await, Err(NotDelivered));
+    let reached = async { while a.call(address, "at last").await.is_err() {} };
+    tokio::time::timeout(AMPLE, reached).await.expect("every handshake was given up");
+}
+
 #[tokio::test]
 async fn a_peer_is_not_blocked_once_its_old_connection_is_heard_again() {
     let (a, b) = (Host::start(&[KEY], 0), Host::start(&[KEY], 0));

@@ -10,7 +10,7 @@ use roost_types::{LogName, Name, Settings};
 use tokio::sync::Semaphore;
 
 use super::Traffic;
-use crate::{Ask, Call, Failure, Host, Work, World, name};
+use crate::{Ask, Call, Failure, Host, ProcessId, Work, World, name};
 
 /// A host gets this many requests a second, and one in ten wakes a machine.
 const REQUESTS_PER_HOST_S: u32 = 75;
@@ -26,6 +26,7 @@ const GENERATOR_SOCKETS: usize = 16_384;
 /// In [`Traffic::Zipf`], the idle timeout and the exponent.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const SKEW: f64 = 0.8;
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A request is retried for this long from when it was due.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
@@ -75,6 +76,8 @@ pub struct Load {
     sockets: Semaphore,
     /// The hosts that clients try, as they were a moment ago.
     entrances: Mutex<Vec<Arc<Host>>>,
+    /// Those that have failed their health check, if that is made.
+    unhealthy: Mutex<Vec<ProcessId>>,
     pub record: Mutex<Record>,
 }
 
@@ -102,6 +105,7 @@ impl Load {
             machines: (0..count).map(machine).collect(),
             sockets: Semaphore::new(GENERATOR_SOCKETS * world.setup.hosts / HOSTS_PER_GENERATOR),
             entrances: world.hosts().into(),
+            unhealthy: Mutex::default(),
             record: Mutex::default(),
         };
         for batch in load.machines.chunks(world.setup.hosts.min(250) * 2) {
@@ -116,6 +120,17 @@ impl Load {
         for ask in has_volume.then_some(Ask::CreateVolume).into_iter().chain(asks) {
             self.call(ask.of(name)).await.expect("nothing is wrong yet");
         }
+    }
+
+    /// Keeps clients away from the hosts that struggle until `end`, as a load balancer would.
+    pub async fn check_health(&self, end: Duration) {
+        while self.world.now() < end {
+            self.world.executor.sleep(HEALTH_CHECK_INTERVAL).await;
+            let mut hosts = self.world.hosts();
+            hosts.retain(|host| host.node().is_some_and(|node| node.is_struggling()));
+            *self.unhealthy.lock() = hosts.iter().map(|host| host.process.id()).collect();
+        }
+        self.unhealthy.lock().clear();
     }
 
     /// For each machine, whether one of `hosts` owns it.
@@ -184,6 +199,7 @@ impl Load {
             world.executor.sleep_until(due).await;
             if sent % world.setup.hosts == 0 {
                 let hosts = world.hosts().into_iter().filter(|host| host.node().is_some());
+                let hosts = hosts.filter(|it| !self.unhealthy.lock().contains(&it.process.id()));
                 *self.entrances.lock() = hosts.filter(|it| !it.leaving.is_cancelled()).collect();
             }
             let (machine, is_wake) = chooser.next(sent as u64, due);

@@ -11,7 +11,7 @@ use futures::future::join_all;
 
 use self::load::Load;
 pub use self::report::{Report, Second};
-use crate::{Chance, Hardware, Host, NetworkFault, ProcessId, Setup, Trouble, World, ways};
+use crate::{Bursts, Chance, Hardware, Host, NetworkFault, ProcessId, Setup, Trouble, World, ways};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The load runs this long before anything is measured, and as long again before the fault.
@@ -57,6 +57,8 @@ pub enum Fault {
     Wipe,
     /// Other threads spin on the first host's computer.
     Starve,
+    /// The hypervisor of the first host's computer withholds its time. Clients enter by healthy hosts.
+    Withhold(Bursts),
 }
 
 /// One run.
@@ -185,7 +187,9 @@ impl Scenario {
             hosts.iter().filter(|it| !first_computers.iter().any(|x| x.name == it.name));
         let survivors: Vec<_> = survivors.cloned().collect();
         let (victims, others) = match self.fault {
-            Fault::Starve | Fault::LoseComputer => (&first_computers[..], &survivors[..]),
+            Fault::Starve | Fault::Withhold(_) | Fault::LoseComputer => {
+                (&first_computers[..], &survivors[..])
+            }
             _ => (victims, others),
         };
         let processes = victims.iter().map(|host| host.process.id()).collect();
@@ -227,6 +231,10 @@ impl Scenario {
                     host.medium.wipe();
                     world.restart(host);
                 }
+            }
+            Fault::Withhold(bursts) => {
+                let withholding = world.withhold(&hosts[0], bursts, self.length);
+                futures::join!(withholding, load.check_health(struck.until));
             }
             Fault::Starve => {
                 let cores = self.setup.hardware.map_or(0, |hardware| hardware.cores);

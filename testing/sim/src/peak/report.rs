@@ -10,6 +10,8 @@ use crate::{Violation, World};
 
 /// A fault must be this old before its refusals have to be quick.
 const NOTICED_AFTER: Duration = Duration::from_secs(5);
+/// After this long, a slow host's machines should answer as quickly as the rest.
+const RELIEVED_AFTER: Duration = Duration::from_secs(20);
 /// A fleet is as usual once this share of requests, in each [`CALM`], is within twice the usual p99.
 const USUAL_PERCENT: usize = 98;
 
@@ -46,7 +48,10 @@ pub struct Report {
     pub victims_p99: Duration,
     /// The same for wakes of the other machines.
     pub others_p99: Duration,
-    /// The p99 of wakes after that.
+    /// The p99 of wakes once the fault is 20 s old and for as long as it lasts: of the victims'
+    /// machines, and of the others.
+    pub lasting_p99: (Duration, Duration),
+    /// The p99 of wakes from 15 s after the fault's end.
     pub recovered_p99: Duration,
     /// The longest wait of a request that was due during the fault, and wrote to no volume.
     pub slowest_without_volume: Duration,
@@ -124,6 +129,10 @@ impl Report {
             p99(requests.map(|request| request.wait))
         };
         let troubled = fault.start..fault.end + RECOVERY;
+        let lasting = |are_theirs| {
+            let counts = |it: &Request| it.is_wake && theirs[it.machine] == are_theirs;
+            waits(fault.start + RELIEVED_AFTER..fault.end, &counts)
+        };
         let is_noticed =
             |it: &&Refusal| (fault.start + NOTICED_AFTER..fault.end).contains(&it.sent);
         let without_volume =
@@ -155,6 +164,7 @@ impl Report {
             calm_p99: waits(fault.start - CALM..fault.start, &|it| it.is_wake),
             victims_p99: waits(troubled.clone(), &|it| theirs[it.machine]),
             others_p99: waits(troubled.clone(), &|it| it.is_wake && !theirs[it.machine]),
+            lasting_p99: (lasting(true), lasting(false)),
             recovered_p99: waits(troubled.end..Duration::MAX, &|it| it.is_wake),
             slowest_without_volume: without_volume.map(|it| it.wait).max().unwrap_or_default(),
             seconds,

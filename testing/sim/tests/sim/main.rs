@@ -53,6 +53,7 @@ mod second_claim;
 mod secrets;
 mod sleepers;
 mod slow_bucket;
+mod slow_computers;
 mod slower_bucket;
 mod stalled_saves;
 mod starting;

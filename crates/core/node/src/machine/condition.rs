@@ -57,7 +57,9 @@ impl Machines {
 
     /// Measures the host, and tells the fleet if much has changed.
     pub fn sample_condition(&self) {
-        let (summary, cpu) = (self.summary(), self.host.cpu.pressure());
+        // A core that a hypervisor has withheld looks free from inside.
+        let cpu = self.host.cpu.pressure().max(self.host.roll_caller.share_of_long_waits());
+        let summary = self.summary();
         let slots = (summary.machines as f32 / summary.slots.max(1) as f32).min(1.0);
         let resources = [("cpu", cpu), ("memory", self.guest_memory.pressure()), ("slots", slots)];
         for (resource, pressure) in resources {

@@ -2,7 +2,7 @@
 //!
 //! That thread must not wait for gossip's lock or the table of machines. So in each round it starts
 //! a task on the threads that serve requests, to copy what it needs from them. How long that task
-//! takes to run is also the measure of the host's pace.
+//! takes to run is also the measure of the host's pace, with how late the thread's own timers are.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -23,11 +23,11 @@ use tokio::sync::{Notify, watch};
 use super::Standing;
 use super::cut_off::CutOff;
 use super::minority::Minority;
-use super::pace::{Load, Pace, Slowness};
+use super::pace::{Load, Pace, Peers, Slowness, Waits};
 use super::roll_call::{Message, Roll, RollCall, Turn};
 use super::slots;
 use crate::host::Parts;
-use crate::tuning::standing::ROUND;
+use crate::tuning::standing::{PACE_ROUNDS, ROUND, SLOW_DELAY};
 
 /// One host's part in the roll call, and the standing that follows from it.
 pub(crate) struct RollCaller {
@@ -40,6 +40,7 @@ pub(crate) struct RollCaller {
     /// A `watch` wakes several waiters in a random order, which the simulator could not replay.
     became_cut_off: Notify,
     is_in_minority: AtomicBool,
+    is_struggling: AtomicBool,
     must_shed: AtomicBool,
     may_be_replaced: AtomicBool,
     /// The peers that are resigning for being slow. The liveness thread writes only a change.
@@ -99,6 +100,7 @@ impl RollCaller {
             standing: watch::Sender::default(),
             became_cut_off: Notify::new(),
             is_in_minority: AtomicBool::new(false),
+            is_struggling: AtomicBool::new(false),
             must_shed: AtomicBool::new(false),
             may_be_replaced: AtomicBool::new(false),
             resigning_peers: RwLock::default(),
@@ -113,6 +115,16 @@ impl RollCaller {
     /// Whether a larger group that is alive cannot reach this host.
     pub fn is_in_minority(&self) -> bool {
         self.is_in_minority.load(Relaxed)
+    }
+
+    /// Whether this host is much slower than most of the fleet.
+    pub fn is_struggling(&self) -> bool {
+        self.is_struggling.load(Relaxed)
+    }
+
+    /// In what share of the last few rounds this host was kept waiting for long.
+    pub fn share_of_long_waits(&self) -> f32 {
+        self.state.lock().slowness.long_waits() as f32 / PACE_ROUNDS as f32
     }
 
     /// Whether this host is so slow that it should refuse requests.
@@ -207,9 +219,9 @@ impl RollCaller {
         let (this, observe) = (self.clone(), Arc::new(observe));
         self.env.liveness().spawn(async move {
             loop {
-                this.env.sleep(ROUND).await;
+                let stall = this.await_round().await;
                 let now = this.env.now();
-                this.round(now);
+                this.round(now, stall);
                 if *this.state.lock().observing_since.get_or_insert(now) == now {
                     let (observer, observe) = (this.clone(), observe.clone());
                     this.env.spawn(async move {
@@ -221,10 +233,26 @@ impl RollCaller {
         });
     }
 
-    fn round(self: &Arc<Self>, now: Instant) {
+    /// Sleeps for a round, and says by how much its timer was late. After a stall it sets several
+    /// timers, so as to miss none that is long. An idle host would spend too much on that.
+    async fn await_round(&self) -> Duration {
+        let step = if self.state.lock().slowness.has_stalled() { SLOW_DELAY / 4 } else { ROUND };
+        let (mut now, mut stall) = (self.env.now(), Duration::ZERO);
+        let end = now + ROUND;
+        while now < end {
+            let due = end.min(now + step);
+            self.env.sleep_until(due).await;
+            now = self.env.now().max(due);
+            stall = stall.max(now - due);
+        }
+        stall
+    }
+
+    fn round(self: &Arc<Self>, now: Instant, stall: Duration) {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        state.slowness.record(state.observing_since.map_or(state.delay, |since| now - since));
+        let delay = state.observing_since.map_or(state.delay, |since| now - since);
+        state.slowness.record(Waits { delay, stall });
         self.must_shed.store(state.slowness.must_shed(), Relaxed);
         self.env.set_lag(state.slowness.lag());
         let renewals = state.lease.renewals();
@@ -240,7 +268,17 @@ impl RollCaller {
         self.note_resigning_peers(&state.roll_call);
         state.cut_off.on_round(now, &state.roll_call);
         let (room, fleet) = (state.roll_call.room(pace), state.roll_call.fleet());
-        state.slowness.on_round(now, state.load, room, fleet);
+        let peers = Peers { room, fleet, resigning: self.resigning_peers.read().len() as u32 };
+        let is_struggling = state.slowness.is_slower_than(peers);
+        if self.is_struggling.swap(is_struggling, Relaxed) != is_struggling && is_struggling {
+            tracing::warn!(
+                ?delay,
+                ?stall,
+                "this host is much slower than most, so its health check fails"
+            );
+        }
+        let lot = if is_struggling { self.env.random() } else { 0 };
+        state.slowness.on_round(now, state.load, peers, lot);
         let is_searching = state.searches == 0 && matches!(turn, Turn::Call { .. });
         self.read_leases(now, state, is_searching);
         self.conclude(state);

@@ -7,6 +7,7 @@
 //! | `cut_off` | the decision that a strictly larger group lives, and cannot reach this host |
 //! | `minority` | the decision that clients should go to such a group, which `/healthz` shows |
 //! | `pace` | the decision that this host is much slower than peers that have room |
+//! | `losses` | the decision that the fleet is absorbing a failure, which makes some hosts slow |
 //! | `slots` | what a group has room for, and what a host that is cut off needs of it |
 //! | `driver` | the task that runs those, none of which does any I/O |
 //!
@@ -14,6 +15,7 @@
 
 mod cut_off;
 mod driver;
+mod losses;
 mod minority;
 mod pace;
 mod roll_call;

@@ -3,6 +3,15 @@
 //! One measure is how long a task waits for one of the threads that serve requests. A slow guest
 //! does not lengthen that, and moving its machine would not cure it. The other is whether the bucket
 //! takes the host's renewals soon enough to keep its lease live, and without a peer's help.
+//!
+//! A host that is slower than its peers takes these steps, of which only the last costs them much:
+//!
+//! | long waits in the last 10 rounds | it |
+//! | --- | --- |
+//! | 3 | is no longer prompt, so no peer resigns in its favour |
+//! | 5 | reports so much pressure that its busiest Linux machines move, by `background/shed.rs` |
+//! | 6 | *struggles:* it fails its health check, and says that it may resign |
+//! | 8 | resigns, when its turn comes |
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,9 +21,10 @@ use roost_types::{IncarnationId, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::Standing;
+use super::losses::Losses;
 use crate::tuning::standing::{
-    LAG_ROUNDS, MAX_CATCH_UP, MAX_RECOVERY, NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY, SHED_DELAY,
-    SHED_ROUNDS, SLOW_DELAY, STAY_ASIDE_FOR,
+    LAG_ROUNDS, MAX_CATCH_UP, MAX_RECOVERY, NEEDED_AFTER, PACE_ROUNDS, PROMPT_DELAY,
+    RESIGNING_AT_ONCE, SHED_DELAY, SHED_ROUNDS, SLOW_DELAY, STAY_ASIDE_FOR,
 };
 
 /// What a host says of itself when it answers the roll.
@@ -79,10 +89,47 @@ pub(super) struct Load {
     pub free_slots: Option<u32>,
 }
 
+/// What a host knows of the others in one round.
+#[derive(Clone, Copy)]
+pub(super) struct Peers {
+    /// That of its group.
+    pub room: Room,
+    /// How many hosts there are, and how many of them are resigning for being slow.
+    pub fleet: u32,
+    pub resigning: u32,
+}
+
+impl Peers {
+    /// Whether a host with this `load`, which has drawn the random `lot`, may begin to resign.
+    ///
+    /// Others hear of that two rounds later, so the hosts that wait cannot simply take the free turns.
+    /// If they are more than those, they draw lots for half of them in each round.
+    fn give_turn(self, load: Load, lot: u64) -> bool {
+        let (one_in, least) = RESIGNING_AT_ONCE;
+        let free = (self.fleet / one_in).max(least).saturating_sub(self.resigning);
+        let slow = (self.room.wanted_slots + load.machines / 2) / load.machines.max(1);
+        let waiting = slow.saturating_sub(self.resigning).max(1);
+        waiting <= free || lot % (2 * u64::from(waiting)) < free.into()
+    }
+}
+
+/// How long a host was kept waiting in one round.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Waits {
+    /// A task's wait for one of the threads that serve requests.
+    pub delay: Duration,
+    /// The longest time for which the whole process stood still, as when a hypervisor withholds its
+    /// time. A task does not show that, since it is started only once the process runs again.
+    pub stall: Duration,
+}
+
 /// A host's recent delays, and what it has made of them.
 #[derive(Default)]
 pub(super) struct Slowness {
-    delays: VecDeque<Duration>,
+    rounds: VecDeque<Waits>,
+    /// From when most of its waits are long, until it is prompt again.
+    is_struggling: bool,
+    losses: Losses,
     renewals: Renewals,
     /// The present spell of standing aside, or else the last.
     spell: Option<Spell>,
@@ -120,12 +167,25 @@ impl Slowness {
         }
     }
 
-    /// Notes how long a task waited in this round, or has waited so far.
-    pub fn record(&mut self, delay: Duration) {
-        if self.delays.len() == PACE_ROUNDS {
-            self.delays.pop_front();
+    /// Notes the waits of this round. A task that has yet to run counts with its wait so far.
+    pub fn record(&mut self, waits: Waits) {
+        if self.rounds.len() == PACE_ROUNDS {
+            self.rounds.pop_front();
         }
-        self.delays.push_back(delay);
+        self.rounds.push_back(waits);
+        let long = self.long_waits();
+        self.is_struggling = long * 2 > PACE_ROUNDS || self.is_struggling && long * 4 > PACE_ROUNDS;
+    }
+
+    /// Whether the process has lately stood still, so that it is worth watching for that closely.
+    pub fn has_stalled(&self) -> bool {
+        self.rounds.iter().any(|it| it.stall > PROMPT_DELAY)
+    }
+
+    /// Whether clients should enter by other hosts. Most must be prompt, which a host ceases to be
+    /// three rounds before it struggles. So a fleet that is slow as a whole keeps all its entrances.
+    pub fn is_slower_than(&self, peers: Peers) -> bool {
+        self.is_struggling && peers.room.prompt_hosts * 2 > peers.fleet
     }
 
     /// Notes how well the bucket takes this host's renewals just now.
@@ -140,29 +200,37 @@ impl Slowness {
 
     /// How long a task may have to wait just now.
     pub fn lag(&self) -> Duration {
-        self.delays.iter().rev().take(LAG_ROUNDS).max().copied().unwrap_or_default()
+        self.latest_delays().take(LAG_ROUNDS).max().unwrap_or_default()
     }
 
-    fn rounds_over(&self, limit: Duration) -> usize {
-        self.delays.iter().filter(|&&delay| delay > limit).count()
+    fn latest_delays(&self) -> impl Iterator<Item = Duration> {
+        self.rounds.iter().rev().map(|it| it.delay)
+    }
+
+    /// In how many of the last rounds it waited for long.
+    pub fn long_waits(&self) -> usize {
+        self.rounds.iter().filter(|it| it.delay.max(it.stall) > SLOW_DELAY).count()
     }
 
     fn is_slow(&self) -> bool {
-        self.rounds_over(SLOW_DELAY) * 4 >= PACE_ROUNDS * 3 || self.renewals == Renewals::TooSlow
+        self.long_waits() * 4 >= PACE_ROUNDS * 3 || self.renewals == Renewals::TooSlow
     }
 
     /// Whether a request that enters here would probably be late, and only delay the others.
     pub fn must_shed(&self) -> bool {
-        self.delays.iter().rev().take_while(|&&delay| delay > SHED_DELAY).count() >= SHED_ROUNDS
+        self.latest_delays().take_while(|&delay| delay > SHED_DELAY).count() >= SHED_ROUNDS
     }
 
     fn is_prompt(&self) -> bool {
-        self.rounds_over(PROMPT_DELAY) * 4 <= PACE_ROUNDS && self.renewals == Renewals::Timely
+        let is_late = |it: &&Waits| it.delay > PROMPT_DELAY || it.stall > SLOW_DELAY / 2;
+        self.rounds.iter().filter(is_late).count() * 4 <= PACE_ROUNDS
+            && self.renewals == Renewals::Timely
     }
 
     pub fn pace(&self, load: Load) -> Pace {
+        let is_slow = self.is_slow() || self.long_waits() * 2 > PACE_ROUNDS;
         match load.free_slots {
-            _ if self.is_slow() || self.stands_aside() || self.renewals == Renewals::Relayed => {
+            _ if is_slow || self.stands_aside() || self.renewals == Renewals::Relayed => {
                 Pace::Slow { machines: load.machines }
             }
             Some(free_slots) if self.is_prompt() => Pace::Prompt { free_slots },
@@ -180,13 +248,25 @@ impl Slowness {
         }
     }
 
-    /// Decides afresh, given the room in this host's group and the size of the whole fleet.
+    /// Decides afresh, with a random `lot`.
     ///
     /// A majority must be prompt. A host that stands aside is not, so fewer than half ever do, and
     /// a fleet that is overloaded as a whole cannot push its load onto ever fewer hosts. A host
     /// whose lease keeps lapsing may answer nothing at all, and one whose calls are relayed burdens
     /// its peers already, so for those one prompt host is enough.
-    pub fn on_round(&mut self, now: Instant, load: Load, room: Room, fleet: u32) {
+    ///
+    /// A host that can still serve also waits for its turn, and until the fleet has absorbed any failure.
+    /// One that has to refuse requests waits only for its turn, and only during such a failure.
+    pub fn on_round(&mut self, now: Instant, load: Load, peers: Peers, lot: u64) {
+        let Peers { room, fleet, .. } = peers;
+        self.losses.on_round(now, fleet);
+        let may_begin = match (self.losses.are_being_absorbed(now), self.must_shed()) {
+            _ if matches!(self.renewals, Renewals::TooSlow | Renewals::Relayed) => true,
+            _ if load.machines == 0 => true,
+            (false, true) => true,
+            (true, false) => false,
+            (false, false) | (true, true) => peers.give_turn(load, lot),
+        };
         let are_enough_prompt = match self.renewals {
             Renewals::TooSlow | Renewals::Relayed => room.has_prompt_host(),
             Renewals::Timely | Renewals::Late => room.prompt_hosts * 2 > fleet,
@@ -209,7 +289,7 @@ impl Slowness {
                 spell.is_over = now - spell.spared_at > NEEDED_AFTER
                     || is_prompt && now - spell.began > spell.length;
             }
-            last if has_cause && can_be_spared => {
+            last if has_cause && can_be_spared && may_begin => {
                 let (shortest, longest) = STAY_ASIDE_FOR.into_inner();
                 let recent = last.filter(|last| now - last.spared_at < longest);
                 let length = recent.map_or(shortest, |last| longest.min(2 * last.length));

@@ -1,5 +1,6 @@
 //! Runs whole fleets of the state machines against each other, on every network of a few hosts.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,10 +9,10 @@ use roost_types::{IncarnationId, Instant};
 
 use super::Standing;
 use super::cut_off::CutOff;
-use super::pace::{Load, Pace, Room, Slowness};
+use super::pace::{Load, Pace, Peers, Room, Slowness, Waits};
 use super::roll_call::{Message, Roll, RollCall, Turn};
 use crate::tuning::standing::{
-    MAX_CATCH_UP, MAX_RECOVERY, PACE_ROUNDS, ROUND, SLOW_DELAY, STAY_ASIDE_FOR,
+    MAX_CATCH_UP, MAX_RECOVERY, PACE_ROUNDS, ROUND, SHED_DELAY, SLOW_DELAY, STAY_ASIDE_FOR,
 };
 
 /// Long enough for the longest wait, and for a group to be forgotten.
@@ -259,8 +260,8 @@ fn turns_after(host: &mut (Slowness, Instant), delay: Duration, room: Room) -> O
     let (began, stood_aside) = (*now, slowness.stands_aside());
     (0..1000).find_map(|_| {
         *now = *now + ROUND;
-        slowness.record(delay);
-        slowness.on_round(*now, LOAD, room, 10);
+        slowness.record(Waits { delay, ..Waits::default() });
+        slowness.on_round(*now, LOAD, Peers { room, fleet: 10, resigning: 0 }, 0);
         (slowness.stands_aside() != stood_aside).then(|| *now - began)
     })
 }
@@ -310,6 +311,58 @@ fn a_host_that_is_slow_again_and_again_stays_away_longer_unless_it_is_needed() {
     assert_eq!(turns_after(&mut host, SLOW, spare), None);
     assert!(turns_after(&mut host, SLOW, room(9, 0, 1)) < Some(*STAY_ASIDE_FOR.start()));
     assert!(!host.0.stands_aside());
+}
+
+/// Runs `slow` hosts of 600 that became slow together, and gives how many are resigning in each round.
+/// Each takes ten rounds over that, and the others hear of it two rounds late.
+fn resigning_by_round(slow: usize, delay: Duration, seed: u64) -> Vec<u32> {
+    let mut hosts = Vec::from_iter((0..slow).map(|_| (Slowness::default(), None)));
+    let (mut now, mut counts) = (Instant::default(), vec![0, 0]);
+    for round in 0..200 {
+        now = now + ROUND;
+        let left = hosts.iter().filter(|it| it.1.is_none_or(|began| round < began + 10)).count();
+        let peers = Peers { room: room(400, 900, left), fleet: 600, resigning: counts[round] };
+        for (number, (host, began)) in hosts.iter_mut().enumerate() {
+            let lot =
+                BuildHasherDefault::<DefaultHasher>::default().hash_one((seed, round, number));
+            host.record(Waits { delay, ..Waits::default() });
+            host.on_round(now, LOAD, peers, lot);
+            *began = began.or(host.stands_aside().then_some(round));
+        }
+        let is_resigning = |it: &&(_, Option<usize>)| it.1.is_some_and(|began| round < began + 10);
+        counts.push(hosts.iter().filter(is_resigning).count() as u32);
+    }
+    assert!(hosts.iter().all(|it| it.1.is_some()), "some never got a turn");
+    counts
+}
+
+/// P2162.
+#[test]
+fn hosts_that_can_still_serve_resign_a_few_at_a_time() {
+    let most = |slow, delay, seed| resigning_by_round(slow, delay, seed).into_iter().max();
+    // Twelve may. The lots can overshoot that, but not twice over.
+    assert!((0..20).all(|seed| most(100, SLOW, seed) <= Some(24)));
+    // The hosts of one computer need not wait, and nor do those that have to refuse requests.
+    assert_eq!((most(6, SLOW, 0), most(100, 2 * SHED_DELAY, 0)), (Some(6), Some(100)));
+}
+
+/// P2162.
+#[test]
+fn a_host_that_can_still_serve_stays_while_a_zone_is_lost_and_while_that_returns() {
+    let resigns_after = |delay, lost_s| {
+        let (mut host, mut now) = (Slowness::default(), Instant::default());
+        while !host.stands_aside() {
+            let is_lost = now > Instant::default() && now - Instant::default() < ROUND * 2 * lost_s;
+            let fleet = if is_lost { 400 } else { 600 };
+            now = now + ROUND;
+            host.record(Waits { delay, ..Waits::default() });
+            host.on_round(now, LOAD, Peers { room: room(399, 900, 1), fleet, resigning: 0 }, 0);
+        }
+        (now - Instant::default()).as_secs()
+    };
+    assert_eq!([resigns_after(SLOW, 0), resigns_after(SLOW, 60)], [4, 90]);
+    assert!((150..200).contains(&resigns_after(SLOW, 3600)), "a smaller fleet becomes usual");
+    assert_eq!(resigns_after(2 * SHED_DELAY, 60), 4);
 }
 
 #[test]

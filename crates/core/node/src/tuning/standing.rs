@@ -50,12 +50,14 @@ pub const LAG_ROUNDS: usize = 4;
 pub const SLOW_DELAY: Duration = Duration::from_millis(100);
 /// It is prompt if they waited no longer than this in three rounds of every four.
 pub const PROMPT_DELAY: Duration = fraction(SLOW_DELAY, 1, 5);
+/// How many hosts may resign at once for being slow: one in so many of the fleet, but at least so many.
+pub const RESIGNING_AT_ONCE: (u32, u32) = (50, 3);
 /// A host refuses new requests while its tasks have waited this long in so many rounds in a row. A
 /// refusal at the deadline waits up to three times, and would come later than was promised.
 pub const SHED_DELAY: Duration = fraction(PROMISED_WAIT.saturating_sub(REQUEST_DEADLINE), 1, 3);
 pub const SHED_ROUNDS: usize = 3;
-/// After an outage of the bucket, clients bring all that they have been retrying. A host is not
-/// judged slow for as long again as its lease had lapsed, up to this.
+/// After an outage of the bucket clients bring all that they have been retrying, and when lost hosts
+/// return they fetch their machines. A host is not judged slow for as long again, up to this.
 pub const MAX_CATCH_UP: Duration = Duration::from_secs(30);
 /// After the bucket has been too slow for every host, a host's renewals are not held against it for as
 /// long again, up to this. By then the last of its slow ones has ended.

@@ -199,7 +199,7 @@ pub async fn replica(call: Call) -> Json<Replica> {
 #[utoipa::path(get, path = "/healthz", tag = "host",
     responses(
         (status = 200, description = "It holds a lease, and has caught up", body = String),
-        (status = 503, description = "It is starting, stopping, stalled, or cut off from the bucket or from most of the fleet", body = ErrorBody)))]
+        (status = 503, description = "It is starting, stopping, stalled, much slower than most hosts, or cut off from the bucket or from most of the fleet", body = ErrorBody)))]
 pub async fn health(State(api): State<Arc<Api>>, _: WithinDeadline) -> Reply<&'static str> {
     api.check_health()?;
     Ok("ok\n")
@@ -222,6 +222,8 @@ pub fn check_health(node: Option<&Node>, is_leaving: bool) -> roost_types::Resul
         "this host has no live lease, or has not yet caught up"
     } else if node.is_in_minority() {
         "this host is cut off from most of the fleet"
+    } else if node.is_struggling() {
+        "this host is much slower than most of the fleet"
     } else {
         return Ok(());
     };
