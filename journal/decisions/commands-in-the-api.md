@@ -44,3 +44,30 @@ A machine that slept through its host's crash still counts as having gone back, 
 If the host acknowledges what it has passed on, several MiB can be in sockets when that host dies, and the agent keeps only 1 MiB. To end each stream after 512 KiB, and take the next request
 as the acknowledgement, would throw away what the guest had already encoded for the next window. So a client that gives a `reader` acknowledges for itself, when an event tells it to.
 `curl` needs none of that.
+
+## The SDKs
+
+The calls are few and carry all the policy, so they are written by hand. Only the objects' types are generated, by `datamodel-code-generator` and `openapi-typescript`.
+Python's client without asyncio is made from the other by `unasync`. npm installs only from the top of a git repository, so `package.json` is there.
+The TypeScript package splits events into lines itself, and so needs no dependency.
+
+## Measured
+
+`scripts/bench clients --machines 4 --heap-mb 5 --seconds 15`, twice, on a debug build of `9b4f3128`. One host had 6 cores of a busy computer, and guests were emulated. Each
+figure is a hot wake's p50 over that of `roost exec` or `roost cp`, whose time includes starting that program. The target is 1.1. Every answer was checked.
+
+| Job | `roost`, ms | API | Python | TypeScript | Samples |
+| --- | --- | --- | --- | --- | --- |
+| A command | 94, 79 | 0.79, 0.79 | 0.83, 0.88 | 0.76, 0.79 | 17, 20 |
+| … with 4 MiB of output | 712, 598 | 0.95, 0.99 | 1.03, 1.00 | 1.09, **1.11** | 6, 6 |
+| Reading 4 KiB | 36, 32 | 0.46, 0.44 | 0.49, 0.45 | 0.46, 0.45 | 27, 27 |
+| Reading 4 MiB | 203, 179 | 0.94, 0.88 | 0.96, 0.94 | 0.94, 0.89 | 19, 20 |
+| Writing 4 KiB | 75, 73 | 0.59, 0.60 | 0.58, 0.62 | 0.57, 0.60 | 25, 24 |
+| Writing 4 MiB | 475, 447 | 0.81, 0.93 | 0.86, 0.93 | 0.92, 0.96 | 9, 9 |
+
+TypeScript missed once with large output, on six samples. The cause was not traced.
+
+## What we guessed wrong
+
+- The agent's 16 ended commands were taken to be the last 16. They are the 16 likeliest to be wanted by E2B's SDKs ([P2101](../bugs/P2101-result-of-a-key-is-dropped-at-once.md)).
+- A client's old stream was taken to end when it attaches again. Behind a silent host it does not ([P2103](../bugs/P2103-command-waits-for-a-silent-host.md)).

@@ -77,17 +77,22 @@ export class Process {
         throw error;
       });
       const [began, offset] = [performance.now(), this.offset];
-      let failure = "it has broken off";
+      let [failure, isAbandoned] = ["it has broken off", false];
       try {
         for await (const event of eventsIn(answer.pieces)) {
           if (event.type === "stdout" || event.type === "stderr") {
             this.offset = event.offset;
+            isAbandoned = true;
             yield { stream: event.type, data: Buffer.from(event.data, "base64") };
+            isAbandoned = false;
           } else if (event.type === "error") failure = event.message;
           else await this.#note(event);
         }
       } catch (error) {
         failure = String(error);
+      } finally {
+        // Otherwise the command would wait for this reader to come back.
+        if (isAbandoned) await this.#acknowledge(this.offset, true).catch(() => {});
       }
       if (this.#end) return;
       if (this.offset > offset || performance.now() > began + 10_000) patience = new Patience(hosts.retryS);
@@ -116,9 +121,13 @@ export class Process {
       this.#end = event;
     } else if (event.type === "acknowledge") {
       // If this fails the stream is given up, and the next one asks again.
-      const [{ hosts, path }, json] = [this.#history, { reader: this.#reader, offset: event.offset }];
-      await hosts.send("POST", `${path}/processes/${this.pid}/acknowledge`, { json, isPatient: false, isBrief: true });
+      await this.#acknowledge(event.offset, false);
     }
+  }
+
+  async #acknowledge(offset: number, leaving: boolean): Promise<void> {
+    const [{ hosts, path }, json] = [this.#history, { reader: this.#reader, offset, leaving }];
+    await hosts.send("POST", `${path}/processes/${this.pid}/acknowledge`, { json, isPatient: false, isBrief: true });
   }
 
   async #send(method: string, call: string, parts?: Parts): Promise<Answer> {

@@ -8,7 +8,7 @@ import secrets
 import time
 from asyncio import sleep
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Any, Unpack, cast
 
 import httpx2
@@ -251,6 +251,11 @@ class AsyncProcess:
                         failure = event["message"]
                     else:
                         await self._note(event)
+            except GeneratorExit:
+                # Otherwise the command would wait for this reader to come back. The client may be closed by now.
+                with suppress(RoostError, RuntimeError):
+                    await self._acknowledge(self.offset, leaving=True)
+                raise
             except (httpx2.TransportError, RoostError) as error:
                 failure = str(error) or failure
             finally:
@@ -279,9 +284,12 @@ class AsyncProcess:
             self._end = event
         elif event["type"] == "acknowledge":
             # If this fails the stream is given up, and the next one asks again.
-            path = f"{self._machine._path}/processes/{self.pid}/acknowledge"
-            body: types.Acknowledgement = {"reader": self._reader, "offset": event["offset"]}
-            await self._machine._hosts.send("POST", path, is_patient=False, is_brief=True, json=body)
+            await self._acknowledge(event["offset"])
+
+    async def _acknowledge(self, offset: int, leaving: bool = False) -> None:
+        path = f"{self._machine._path}/processes/{self.pid}/acknowledge"
+        body: types.Acknowledgement = {"reader": self._reader, "offset": offset, "leaving": leaving}
+        await self._machine._hosts.send("POST", path, is_patient=False, is_brief=True, json=body)
 
     async def _refuse_to_undo_a_suspend(self) -> None:
         status = await self._machine._hosts.send("GET", self._machine._path)

@@ -10,7 +10,7 @@ import secrets
 import time
 from time import sleep
 from collections.abc import Generator, Callable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, Unpack, cast
 
 import httpx2
@@ -253,6 +253,11 @@ class Process:
                         failure = event["message"]
                     else:
                         self._note(event)
+            except GeneratorExit:
+                # Otherwise the command would wait for this reader to come back. The client may be closed by now.
+                with suppress(RoostError, RuntimeError):
+                    self._acknowledge(self.offset, leaving=True)
+                raise
             except (httpx2.TransportError, RoostError) as error:
                 failure = str(error) or failure
             finally:
@@ -281,9 +286,12 @@ class Process:
             self._end = event
         elif event["type"] == "acknowledge":
             # If this fails the stream is given up, and the next one asks again.
-            path = f"{self._machine._path}/processes/{self.pid}/acknowledge"
-            body: types.Acknowledgement = {"reader": self._reader, "offset": event["offset"]}
-            self._machine._hosts.send("POST", path, is_patient=False, is_brief=True, json=body)
+            self._acknowledge(event["offset"])
+
+    def _acknowledge(self, offset: int, leaving: bool = False) -> None:
+        path = f"{self._machine._path}/processes/{self.pid}/acknowledge"
+        body: types.Acknowledgement = {"reader": self._reader, "offset": offset, "leaving": leaving}
+        self._machine._hosts.send("POST", path, is_patient=False, is_brief=True, json=body)
 
     def _refuse_to_undo_a_suspend(self) -> None:
         status = self._machine._hosts.send("GET", self._machine._path)
