@@ -1484,3 +1484,28 @@ These were read separately, and not run.
 Of the promises, `failover` is narrower for a zoned fleet that loses a host with all its witnesses, as was decided. `disk-flushed` and `flush-minute` are stronger.
 The exception to `ride-out` for a late flush moved to the assumptions. `51536816` did not state it, and it has no known issue. `--exit-within-s` can cost a machine its memory, and cuts requests
 before 45 s, which only the guide says. Nine of the guarantees left out a condition of their promises, and now have it.
+
+## Whole restores, commands in the API, the SDKs and the operator's tools
+
+A separate test ran these on real processes, with debug builds of `8bb18f86` and `9b4f3128`, on a loaded computer. Linux guests were emulated. Most cases ran once.
+
+| What was tried | Outcome |
+| --- | --- |
+| 24 probes and 12 volumes of three owners, with random forks, checkpoints, reboots and deletes, in three exports. Seven rounds of imports into a running fleet were killed or raced with partial ones, and a host lost its power. That fleet was exported and imported again. | Every digest was right, after each half of the machines had been deleted and the caches wiped. `roost fsck` passed each time, and all packs went in the end. Each project's stored bytes were as before. Partial imports made 45 MiB into 55. |
+| Reading, booting and deleting a pool, with each kind of token | Refused, and no list or event named one. |
+| Deleting a family that outnumbers the readers of its parent's memory | **Broke:** [P2220](bugs/P2220-restored-fleet-keeps-a-deleted-family.md). |
+| Tokens that were expired, revoked or derived, or of deleted machines and projects, through two restores. Forks and namesakes of a restored machine. | None opened what it should not. **One got 503 for ever:** [W2221](bugs/W2221-restored-token-of-a-deleted-machine.md). A running fleet refused imported tokens for 18 s. |
+| A Linux machine with `env`, a fork and a project's image, restored under another cluster key | Commands were refused until one host had been given the old key. Memory, files, tokens and usage were right. |
+| Exports and imports by `51536816` and the new build in turn, and the new build's pools under old hosts | Held. Old hosts refuse a restored machine's token, as is known. |
+| About 40 odd commands, 35 odd paths, broken uploads, a full disk, and five kinds of token | Clear errors, and no half file. **A partial upload replaced its file,** and a name that is not UTF-8 meant another file: P2102. |
+| `Idempotency-Key` in a race of nine, after a move, in a fork, and after the client's host was killed | Each command ran once. |
+| Python's SDK with 10 MB of output and 40 commands, through a kill of the client's host, a SIGTERM and four moves. A restore, a reboot and two kinds of crash. | Every byte came once, and each loss raised `WentBack`. |
+| Starting 20 commands, and then waiting for each | **Two results were lost:** P2101. |
+| The client's host is frozen during a command with much output | **The command hung:** P2103. |
+| The audit log | **`roost exec` left 13 lines:** [P2222](bugs/P2222-output-fills-the-audit-log.md). A command had none if its client's host was killed before its end. Reading a process's output leaves none. |
+| The PROXY protocol in both versions, byte by byte, doubled, missing, and from an unnamed address | Held. The guest and the audit log had the true address, through each host. |
+| `--admin-listen` | Held. But 20 silent connections hold its `/healthz` up for 9 s. |
+| `POST …/move` | No count was lost. **It ignored its epoch:** [W2223](bugs/W2223-move-ignores-its-epoch.md). **Of 18 moves of a busy probe, 13 got 502,** and ten of those had gone back to the same host. A move during a long upload or download gets 502 too. |
+| `roost doctor --fleet`, also while a host is killed. The guide's script for a rolling restart, with 32 machines. | Held. No machine was left behind, and the 30 probes that were checked kept their memory. |
+
+Not tried: TypeScript's SDK under faults, Python's with asyncio, the delivery of a restored webhook, restored sandboxes, TLS behind the PROXY protocol, and a real S3.
