@@ -1,21 +1,14 @@
-# P2180. A busy machine that the operator moved came straight back
+# P2180. A busy machine that is moved can come straight back
 
-**State:** fixed
+**State:** open
 
-**Found by:** a separate test. No release had it.
-
-## How it showed
-
-`POST /v1/machines/{name}/move` got 502 in 13 of 18 tries, and the machine was often on its old host, in a new epoch.
+**Found by:** separate tests, on real processes.
 
 ## Cause
 
-The call goes to the taker, so the owner named no heir. A held request then took the machine to the first host of its ranking.
+The release names an heir, but only routers go by that. A request that is already in the old owner's mailbox, or that a stale row sends there, makes that host claim the machine again. A host that is draining or leaving claims nothing.
 
-## Fix
+## Known issue
 
-The owner names the host that the call chooses: the best other taker.
-
-## Test
-
-`a_busy_machine_that_the_operator_moves_does_not_come_straight_back`.
+`POST /v1/machines/{name}/move` of a machine with steady requests often gets 502, and a move by pressure often fails too. The machine stays on its host, in a new epoch, and loses nothing.
+`known_bug_a_busy_machine_that_the_operator_moves_does_not_come_straight_back` shows it.
