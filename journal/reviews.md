@@ -1509,3 +1509,27 @@ A separate test ran these on real processes, with debug builds of `8bb18f86` and
 | `roost doctor --fleet`, also while a host is killed. The guide's script for a rolling restart, with 32 machines. | Held. No machine was left behind, and the 30 probes that were checked kept their memory. |
 
 Not tried: TypeScript's SDK under faults, Python's with asyncio, the delivery of a restored webhook, restored sandboxes, TLS behind the PROXY protocol, and a real S3.
+
+## The spare connection, the guests' limit, sleeps and moves, on real processes
+
+A separate test drove `8bb18f86` with emulated Linux guests on a very busy computer. Each case ran once unless it says otherwise. The build before these designs was the control for the spare, the limit and the sleeps.
+
+| Tried | Outcome |
+| --- | --- |
+| A server on a bare socket | It died at its second request: [P2200](bugs/P2200-empty-connection-ends-a-bare-server.md). |
+| Servers with one thread, with two processes, that call themselves, or that drop idle connections after 0.3 or 1.1 s | Held. No POST failed, came twice or got another's answer. |
+| A suspend, a fork and a restore just after a trial and a spare were due | Held. No connection stayed open in the guest. |
+| A server that is replaced, gently or by a kill, 24 times | 2 of 304 POSTs got 502, and 3 of 269 in the control. |
+| 100 requests that wait for each other, polls that a later request releases, slow uploads, calls to itself, and clients that hang up; in an idle guest and a busy one | Held. Nothing deadlocked. |
+| One client that hangs up among steady ones | [P2201](bugs/P2201-one-hang-up-starves-steady-clients.md). A client that only closes within 250 ms of its request is taken for half closed, and its request still reaches the guest. |
+| A server that waits, beside other work | [P2202](bugs/P2202-long-waits-are-refused-beside-a-build.md) and [P2203](bugs/P2203-short-waits-are-refused-beside-a-build.md). Of a burst of 300 waits of 0.5 s, 165 were refused, and 80 in the control. |
+| 104 requests aimed at idle sleeps, each changing memory and a file, with two power cuts | Held. About five of them abandoned a sleep, which is few. |
+| Unsynced files, a sleep, a write to the volume and a power cut, three times | Held. |
+| Forks' first sleeps, their parents' deletes, a wipe and `roost fsck` | Held. |
+| A SIGTERM with a frozen, killed or saturated taker; two hosts at once; all hosts; a drain; a host of `51536816` as giver and taker | Held. Only the killed host's own machines went back, and `settled` always came. |
+| `--exit-within-s 12`, with fast changes to memory and a long request, cut off from peers or from the bucket, and as the last host | Held. The longest exit took 9.1 s, and no memory was lost. |
+| Moves by pressure, with a core for each of two hosts | 6 of 16 came straight back to their old host, which is P2180. |
+| Wakes of 24 machines without pause, on two busy cores and then one | Held. Each machine had 26 to 34 answers, and none was refused. |
+| Three zones: outages of 28 and 29 s, a lost zone, a zone lost in an outage, and one machine's folder throttled | Held. The outages cost no request, and the lost zone's probes were back in 2.8 s. Other machines' suspends took 0.12 s at most. |
+
+Streams, WebSockets, a server that speaks first, and one that waits on a real network were not tried.
