@@ -1461,14 +1461,14 @@ These were read separately, and not run.
 | --- | --- |
 | `cuts/ends.py`: the test's server waits until its kernel has sent its trailers | As strict. The table and its rule are the same, and a server that drops its own end has not finished its answer. |
 | `python_network.py` is five classes, each with its own wait | As strict. Every case and expectation is there, and the test names all five. |
-| The oracle expects a fork that its set reported as `interrupted` | The old rule was wrong, but the new one is **wider than it need be.** The whole call stays open for ever, so it explains any number of that parent's forks, also one that it reported as refused. It should explain only those in doubt. |
+| The oracle expects a fork that its set reported as `interrupted` | The old rule was wrong. The first new one was **too wide,** since the whole call stayed open and explained any fork of that parent. It now explains only a fork that its error names. |
 | The oracle's ride-out for each lease | As strict where the flag is given, or there are no zones. Otherwise **weaker:** it believes the lease's own record, and not the zones of its witnesses. A host that chose the wrong one would pass on every seed. Only three tests in `zones.rs` would catch that. |
 | The oracle's excuse for files that are only in memory | Stricter. It ends at the guest's first sync or answer, and a file from before a sleep keeps its age. |
 | A measured run looks further back for a cause | As strict. The cause must pass the same test. |
 | P1860's outage has `--ride-out-s 6` | As strict. That is the old workload, and a new test has the default. |
 | The four tests that demanded P1580, and those of P1223 and P1861 | As strict or stricter. They lost `should_panic`, and kept their limits and workloads. |
 | P1862's test | Stricter: 1.2 times the usual p99, in place of 1 s. |
-| P851's test of half-busy survivors | **Weaker.** It demanded 10 s, and now demands 20 s, while the runs take 7 to 16 s. A lost zone has the known bug's test instead, so no test demands `failover` for one lost host there. |
+| P851's test of half-busy survivors | **Weaker.** It demanded 10 s, and now demands 20 s, while the runs take 7 to 16 s. The known bug's test at 10 s was then put back, with its known issue. |
 | A write is not hedged after a refusal | Narrower. The refusal was a read's, and is now a write's, since the two are backed off apart. Nothing tests a write after a refused read. |
 | Service is back soon after an outage | Stricter. The new calls now go to the folder that was refused, within the same limits. |
 | The stampede in the store, and hosts that rest | Stricter. They keep the old case, and add others. |
@@ -1478,12 +1478,16 @@ These were read separately, and not run.
 | The tests of the guests' queue | As strict. The limits are the same. |
 | The tests of starts and rescues became the scheduler's | Mostly as strict. None now demands that probes and Linux guests share one capacity in order. The pace of held calls went with its code. |
 | Init is held at a thaw only if its clock moves by 2 s | As strict. The sleep is 4 s longer, so that it does. |
+| `ingress/pool.rs`: room for the calls that end commands | As strict, for the bounds. Its guest has no adaptive limit. |
+| The cores' spread after a kill, which failed at 20 points | **Weaker:** a mean under 32, where hashing alone leaves 33. The 20 points are demanded by P2040's test. |
+| The tests' command line has `ROOST_IMAGE=probe`, and that of projects fills in the new paths | As strict. Linux machines now test the default, and the new calls must refuse another project. |
+| The simulator's dials, and the tests of a slow host's pace | They follow the product's change. No assertion changed. |
 | Two imports keep their project and its token | Stricter. |
 | The outside check's evidence, the order of failures' text, and `scripts/bench --hurry` | No verdict changes. |
 
 Of the promises, `failover` is narrower for a zoned fleet that loses a host with all its witnesses, as was decided. `disk-flushed` and `flush-minute` are stronger.
 The exception to `ride-out` for a late flush moved to the assumptions. `51536816` did not state it, and it has no known issue. `--exit-within-s` can cost a machine its memory, and cuts requests
-before 45 s, which only the guide says. Nine of the guarantees left out a condition of their promises, and now have it.
+before 45 s. The promises now say so, and are the same without that flag. Nine of the guarantees left out a condition of their promises, and now have it.
 
 ## Whole restores, commands in the API, the SDKs and the operator's tools
 
@@ -1533,3 +1537,5 @@ A separate test drove `8bb18f86` with emulated Linux guests on a very busy compu
 | Three zones: outages of 28 and 29 s, a lost zone, a zone lost in an outage, and one machine's folder throttled | Held. The outages cost no request, and the lost zone's probes were back in 2.8 s. Other machines' suspends took 0.12 s at most. |
 
 Streams, WebSockets, a server that speaks first, and one that waits on a real network were not tried.
+
+The reader's own changes to the outside check, which allow a zoned fleet 38 s after the loss of every host, have had no second reading.

@@ -883,3 +883,43 @@ These ran two at a time on three cores, beside other tests. The first six or so 
 | `small-crashes` | 351731022, 102735847, 267970, 61018499, 978823837, 520226343, 592602098 |
 
 A copy of the check that asks for every status each 30 ms ran `small-crashes` with the seed 935602512 four times. One of the two runs before the fix showed P2140, and neither of the two after it.
+
+## The scheduler, the guests' limit, paced moves and the ride-out across zones
+
+These were debug builds, with emulated guests, at a load average of 50 to 150. A run had two cores, or shared three with another.
+**No run broke a promise but `schedules`, by the check's error.** The later fixes to the guests' limit, moves, commands and slow hosts were in neither build.
+
+| Build | Mix and seed | Verdict |
+| --- | --- | --- |
+| `8bb18f86` | `projects` 835071043, `rolling-crashes` 531017107, `small-crashes` 665870829, `access` 717059915 | held |
+| `8bb18f86` | `zones` 171394371 | It held with the mended judge. The old one reports `failover` 96 times, all after the closing loss of every host. |
+| `8bb18f86` | `zones-outage` 825674114, which is new | held, with 2,015 checks of `ride-out` |
+| The debug build from before this work | `zones-outage` 5, for 40 s | **Broken,** as it must be with the short ride-out: 272 checks of 459 |
+| `9b4f3128` | `schedules` 253647488 | **Broken** ten times. Scheduled wakes came 59 s after the loss of every zone, which is the longer ride-out and 20 s. The record holds now that the check allows that. |
+| `9b4f3128` | `bucket` 585505253, `gentle` 509237700, `moves` 917676353, `storm` 38297874 | held |
+| `9b4f3128` | `linux` 61198408, `linux-restarts` 329486612, `saves` 209383111, `execs-moves` 28725124, `streams-moves` 36838578 | held |
+| `51536816` to `9b4f3128` | `rolling` 11, with each host on the old release until its first restart | held, with 20,227 requests. The format rose to 7. |
+
+The mended checks still catch 45 spoilings of 45 in the record of `zones`, and three of three in that of `schedules`.
+
+### At peak
+
+Both runs were `scripts/bench --parents 6 --heap-mb 16` on `9b4f3128`, with a core for each host, which other work shared.
+
+| Fault | Result |
+| --- | --- |
+| `kill` | None of 5,066 answers was wrong. Two calls of 714 went unserved. **The fleet was not usual again within 60 s,** and after 30 s its hosts were 55 to 100% busy. With no fault, p99 was already 4.9 s. |
+| `roll`, at 25 calls a second and 50% CPU | **It showed nothing.** A limit of six minutes ended it during the sixth host's exit, before its answers were judged. The first five exits took 15 to 32 s each. |
+
+### What Linux servers saw, beside what their clients got
+
+Four Python servers, two of them with one thread, wrote down each POST. Three slept after 150 or 400 ms. Their clients sent single requests at about that gap, bursts of up to 200 and long polls, and some gave up after 0.3 or 2 s.
+In all three runs no request ran twice, no refused one ran, no epoch went back, and only a killed host lost an answered one or broke a request off. The program is not in the repository.
+
+| Build | Faults | Requests | Refused as `overloaded` | Handled over 10.5 s after it was sent |
+| --- | --- | --- | --- | --- |
+| `51536816` | a SIGTERM and a kill | 1,477 | 0 | 59, which had waited inside the guest |
+| `8bb18f86` | two SIGTERMs, moves, an outage of 28 s, a drain and a kill | 3,768 | 283 | 0 |
+| `51536816` to `9b4f3128` | two rolling restarts, of which the first upgraded | 2,437 | 46, none of them during a restart | 0 |
+
+Two of the four calls of `move` got 502, and one of those machines had come straight back to its host. That is [P2180](../bugs/P2180-moved-machine-comes-back.md). After the upgrade only the old release's `fsck` was run, and failed, as it must on format 7.
