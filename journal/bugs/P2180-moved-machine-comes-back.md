@@ -1,14 +1,21 @@
-# P2180. A busy machine that is moved can come straight back
+# P2180. A busy machine that the operator moved came straight back
 
-**State:** open
+**State:** fixed
 
-**Found by:** separate tests, on real processes.
+**Found by:** a separate test. No release had it.
+
+## How it showed
+
+`POST /v1/machines/{name}/move` got 502 in 13 of 18 tries, and the machine was often on its old host, in a new epoch.
 
 ## Cause
 
-The release names an heir, but only routers go by that. A request that is already in the old owner's mailbox, or that a stale row sends there, makes that host claim the machine again. A host that is draining or leaving claims nothing.
+The call goes to the taker, so the owner named no heir. And a request that the old owner held made that host claim the machine again, in a move by pressure too.
 
-## Known issue
+## Fix
 
-`POST /v1/machines/{name}/move` of a machine with steady requests often gets 502, and a move by pressure often fails too. The machine stays on its host, in a new epoch, and loses nothing.
-`known_bug_a_busy_machine_that_the_operator_moves_does_not_come_straight_back` shows it.
+The owner names the host that the call chooses: the best other taker. For 2 s it then claims no machine that it has released for an heir.
+
+## Test
+
+`a_busy_machine_that_the_operator_moves_does_not_come_straight_back`.

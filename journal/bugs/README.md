@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 749: 715 fixed, 20 open, 2 assumed, 12 limit.
+There are 749: 716 fixed, 19 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -779,7 +779,7 @@ There are 749: 715 fixed, 20 open, 2 assumed, 12 limit.
 | P2160 | [Peers dialled a host again and again while its hypervisor withheld its time](P2160-peers-redial-a-slow-computer.md) | fixed |  |
 | P2161 | [A host whose time was withheld kept its machines and its clients](P2161-host-does-not-notice-withheld-time.md) | fixed |  |
 | P2162 | [Many hosts resigned as slow while the fleet was absorbing a lost zone](P2162-hosts-resign-while-a-zone-is-lost.md) | fixed |  |
-| P2180 | [A busy machine that is moved can come straight back](P2180-moved-machine-comes-back.md) | open |  |
+| P2180 | [A busy machine that the operator moved came straight back](P2180-moved-machine-comes-back.md) | fixed |  |
 | P2200 | [A connection that was opened ahead ended a server on a bare socket](P2200-empty-connection-ends-a-bare-server.md) | fixed |  |
 | P2201 | [One client that hung up starved a guest's steady clients](P2201-one-hang-up-starves-steady-clients.md) | fixed |  |
 | P2202 | [A server that waited for seconds had requests refused while its guest was busy and short of a core](P2202-long-waits-are-refused-beside-a-build.md) | fixed |  |

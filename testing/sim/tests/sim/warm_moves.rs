@@ -44,8 +44,7 @@ fn a_machine_that_is_handed_over_reads_only_its_last_commit_from_the_bucket() {
 
 /// P2180.
 #[test]
-#[should_panic(expected = "it came back")]
-fn known_bug_a_busy_machine_that_the_operator_moves_does_not_come_straight_back() {
+fn a_busy_machine_that_the_operator_moves_does_not_come_straight_back() {
     scenario_times(2, hosts(3), async |world| {
         let names = populate(world, "m", 1, 0).await;
         for _ in 0..6 {
@@ -59,8 +58,8 @@ fn known_bug_a_busy_machine_that_the_operator_moves_does_not_come_straight_back(
                     count_at(world, &owner, &names[0]).await.expect("it is only held");
                 }
             };
-            assert_eq!(futures::join!(moving, requests).0, Some(true), "it came back");
-            assert!(!is_on(world, &names[0], &owner), "it came back");
+            assert_eq!(futures::join!(moving, requests).0, Some(true));
+            assert!(!is_on(world, &names[0], &owner));
         }
     });
 }

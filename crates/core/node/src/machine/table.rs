@@ -28,9 +28,11 @@ use crate::calls::RouteError;
 use crate::host::Host;
 use crate::liveness::FailureDetector;
 use crate::ranking::ThisHost;
+use crate::recent::Recent;
 use crate::replica::Replica;
 use crate::standing::Standing;
 use crate::tuning::admission::MAX_SPARE_ACTORS;
+use crate::tuning::background::KEEP_PLACE_FOR;
 use crate::uploads::{SaveProgress, Uploads};
 
 /// The machines that this host owns, and what their actors share. They outlive its leases.
@@ -52,6 +54,8 @@ pub(crate) struct Machines {
     pub(super) checks: Checks,
     pub shelf: Shelf,
     pub moves: Moves,
+    /// The machines that it has just released for an heir.
+    pub(super) handed_on: Recent<Name, ()>,
     pub(super) sample: Mutex<Sample>,
     pub(super) awake_caps: AwakeCaps,
     pub(super) slots: u32,
@@ -175,6 +179,7 @@ impl Machines {
             checks: Checks::default(),
             shelf: Shelf::default(),
             moves: Moves::default(),
+            handed_on: Recent::new(KEEP_PLACE_FOR),
             sample: Mutex::default(),
             slots: host.config.slots,
             drivers: host.parts.driver.drivers(),

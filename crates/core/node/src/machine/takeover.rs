@@ -352,6 +352,12 @@ impl ActorContext {
         epoch: Epoch,
     ) -> Result<(), RouteError> {
         let name = &self.name;
+        // This host's own held requests must not bring back a machine that its heir is about to claim.
+        let is_handed_on = self.machines.handed_on.get(name, self.machines.env.now()).is_some();
+        let is_anothers = machine.heir.is_some_and(|it| it != self.lease.incarnation().id);
+        if is_handed_on && is_anothers && machine.owner.is_none() {
+            return Err(RouteError::Moved(None));
+        }
         sealed::check(message, name, machine)?;
         message.check(name, machine, epoch)?;
         if !Self::cannot_wait(message, machine) && self.may_lose_guest(machine).await {

@@ -340,6 +340,9 @@ impl Owner<'_> {
         let unseen_since = self.context.exposure.hand_on();
         let heir = self.context.machines.moves.heir_of(&self.context.name);
         let released = self.log_writer.commit(Edit::Release { unseen_since, heir }).await;
+        if heir.is_some() && !self.context.machines.is_draining() {
+            self.context.machines.handed_on.insert(self.context.name.clone(), (), self.env.now());
+        }
         let released = released.map(|report| Report { detail, ..report });
         while stays_awake
             && let Some((_, _, reply)) = self.next_to_join(Phase::Ended(Next::Release))
