@@ -1,4 +1,4 @@
-# P1583. A large failover can be slightly late while each call to the bucket takes 0.78 s
+# P1583. A large failover can be slightly late while each call to the bucket takes 0.8 s
 
 **State:** open
 
@@ -9,6 +9,7 @@
 The lease ends after about 4.4 s, and the calls that must follow each other take 4.7 s more, which leaves room for about one. It has been seen only in the simulator.
 
 A host's 200 takeovers also waited for its 256 calls in flight, so requests now get twice as many of a distant bucket. With that, 22 schedules took 9.6 to 9.9 s, and the next took 10.2 s. That last wait has not been traced.
+With the scheduler for the CPU, 48 schedules at 0.78 s were all in time. The promise reaches to 0.8 s, where the first is late, so the test now uses that.
 
 ## On a still slower bucket
 
@@ -18,5 +19,5 @@ A fenced takeover is several calls in a row, so some latency defeats any fixed t
 
 ## Known issue
 
-With 400 machines on a dead host, two busy survivors and 0.78 s for each call to the bucket, the last machine can answer after 10.2 s. That is against `failover`.
-`known_bug_a_paced_failover_is_in_time_while_every_call_takes_780_ms` shows it.
+With 400 machines on a dead host, two busy survivors and 0.8 s for each call to the bucket, the last machine can answer after 10.1 s. That is against `failover`.
+`known_bug_a_paced_failover_is_in_time_while_every_call_takes_800_ms` shows it.

@@ -752,7 +752,7 @@ There are 749: 716 fixed, 19 open, 2 assumed, 12 limit.
 | P1563 | [A build's wipe called a small, sound disk damaged](P1563-wipe-called-a-small-disk-damaged.md) | fixed |  |
 | P1580 | [A bucket that has become slow is taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
-| P1583 | [A large failover can be slightly late while each call to the bucket takes 0.78 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | open |  |
+| P1583 | [A large failover can be slightly late while each call to the bucket takes 0.8 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | open |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | limit |  |
