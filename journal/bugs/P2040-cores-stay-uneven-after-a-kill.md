@@ -6,10 +6,10 @@
 
 ## Cause
 
-A host [sheds machines](../decisions/paced-moves.md#pressure) only once it has been 20 points busier than another for 9 s, and one round closes about half of the gap.
+A host [sheds machines](../decisions/paced-moves.md#pressure) only once its pressure has been over 60, and it 20 points busier than another for 9 s, and one round closes about half of the gap.
 At 15 points the cores were evener, but machines moved with no fault too, and each move holds requests up for a second. To go on shedding at a smaller gap, once it has begun, has not been tried.
 
 ## Known issue
 
-30 s after a host of a busy fleet is killed, the busiest and the idlest cores are about 20 points apart, and up to 31. The target is 20.
+30 s after a host of a busy fleet is killed, the busiest and the idlest cores are 23 to 33 points apart. The target is 20.
 `known_bug_the_cores_are_within_20_points_of_each_other_30_s_after_a_host_is_killed` shows it.

@@ -64,6 +64,18 @@ Hashing alone leaves the zones 33 to 40 points apart 30 s after a host is killed
 | 15 points for 9 s, also to a taker that has not settled, seeds 0 to 5 | 8, 11, 6, 6, 22, 8 | 6, 8, 5, 6, 5, 8, and the p99 reached 1.1 s |
 | **the same with 20 points** | 31, 17, 20, 19 | 3, 3, 1, 0 |
 
+Those runs flattered shedding, since many of its moves [came straight back](../bugs/P2180-moved-machine-comes-back.md). With that fixed, the same rule raised a calm fleet's p99
+to 3 s. So a host now sheds only above a pressure of its own that the usual peak does not reach. These are seeds 0 to 5, and the floor was chosen on them.
+
+| A host sheds from a pressure of | With no fault: machines moved | their fleet's p99, ms | After a kill: points apart | usual again, s |
+| --- | --- | --- | --- | --- |
+| 40 | 10, 4, 0, 0, 13, 0 | 1,800, 96, 77, 113, 3,320, 84 | 11, 15, 21, 26, 12, 19 | 26, 2, 2, 0, 32, 3 |
+| 55 | 6, 15, 8, 4, 5, 9 | 123, 2,300, 3,170, 1,530, 1,560, 1,280 | 33, 28, 10, 15, 16, 30 | 17, 12, 34, 23, 29, 15 |
+| **65** | none | 87 to 136 | 31, 26, 31, 33, 23, 29 | 16 to 18 |
+| 75, or never | none | 87 to 136 | 45 to 50 | 30, 4, 6, 12, 4, 5 |
+
+The floor does not hold in a rolling restart, whose machines must move anyway. With it, that fault's p99 was 2.01 s.
+
 So the target of 20 points is [missed](../bugs/P2040-cores-stay-uneven-after-a-kill.md), for the sake of a calm fleet's p99.
 
 **Placing by pressure made a herd.** At first a machine went to its second choice if the first was 15 points busier. A lost zone's machines are all placed on the same stale figures, and

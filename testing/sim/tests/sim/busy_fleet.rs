@@ -88,7 +88,7 @@ fn cpu_spread_after_a_kill(seed: u64) -> f64 {
     report.cpu_spread_after.expect("the load lasts that long")
 }
 
-/// Hashing alone leaves them 33 to 40 points apart.
+/// Hashing alone leaves them 45 to 50 points apart.
 #[test]
 fn busy_hosts_shed_machines_to_the_cores_that_a_killed_host_has_left_idle() {
     let spreads = [0, 1, 2, 3].map(cpu_spread_after_a_kill);

@@ -17,7 +17,7 @@ use crate::local::LocalIncarnation;
 use crate::ranking::{cpu_of, is_much_busier};
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
-    FLEET_MOVES_PER_S, OFFERS_AT_ONCE, SETTLE_FOR, SHORTEST_BALANCE_ROUND,
+    FLEET_MOVES_PER_S, OFFERS_AT_ONCE, PRESSURE_GAP, SETTLE_FOR, SHORTEST_BALANCE_ROUND,
 };
 
 /// For each taker, the share of this host's load that it may be given.
@@ -102,6 +102,10 @@ fn room_elsewhere(local: &LocalIncarnation) -> Room {
     let mut hosts = local.gossip().members();
     hosts.retain(|it| it.status == Status::Alive && it.summary.condition.is_some());
     let is_rolling = hosts.iter().any(|it| it.summary.draining && it.summary.machines > 0);
+    // A move costs its machine more than the usual peak does. In a rolling restart it must move anyway.
+    if !is_rolling && cpu_of(&own) <= 3 * PRESSURE_GAP {
+        return Room::new();
+    }
     hosts.retain(|it| !it.summary.draining);
     let cpu = |it: &Member| f32::from(cpu_of(&it.summary));
     let mean = hosts.iter().map(cpu).sum::<f32>() / hosts.len() as f32;
