@@ -103,10 +103,20 @@ pub(crate) struct Collections {
     ancestors: parking_lot::Mutex<BTreeMap<Intent, Weak<Turns>>>,
     /// Each life that it has just deleted holds a place, and takes its turn.
     places: Semaphore,
+    own_deletes: parking_lot::Mutex<BTreeSet<Intent>>,
     turns: Semaphore,
     sweeps: Semaphore,
     /// A listing of all pins takes memory for each fork in the fleet, so one is made at a time.
     pub listing_pins: tokio::sync::Mutex<()>,
+}
+
+/// One of this host's own deletes, for as long as it is being collected.
+struct OwnDelete<'a>(&'a Collections, Intent);
+
+impl Drop for OwnDelete<'_> {
+    fn drop(&mut self) {
+        self.0.own_deletes.lock().remove(&self.1);
+    }
 }
 
 impl Default for Collections {
@@ -115,6 +125,7 @@ impl Default for Collections {
         Self {
             ancestors: Default::default(),
             places,
+            own_deletes: Default::default(),
             turns,
             sweeps: Semaphore::new(SWEEPS_AT_ONCE),
             listing_pins: Default::default(),
@@ -199,9 +210,16 @@ impl Fence {
     }
 
     /// Waits until this host may collect one more of its own deletes. None if too many are waiting.
-    pub async fn turn_to_collect(&self) -> Option<impl Sized + use<'_>> {
+    pub async fn turn_to_collect(&self, life: Intent) -> Option<impl Sized + use<'_>> {
         let place = self.collections.places.try_acquire().ok()?;
-        Some((place, self.collections.turns.acquire().await))
+        self.collections.own_deletes.lock().insert(life.clone());
+        let own = OwnDelete(&self.collections, life);
+        Some((place, own, self.collections.turns.acquire().await))
+    }
+
+    /// Whether this host has deleted `life` and is still collecting it, so that a scan need not.
+    pub fn is_collecting(&self, life: &Intent) -> bool {
+        self.collections.own_deletes.lock().contains(life)
     }
 
     /// Waits until this host may list a log for a sweep. Few sweeps find anything, so they go a few at a

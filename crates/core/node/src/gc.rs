@@ -17,7 +17,7 @@ pub(crate) fn collect_deleted(env: &Env, fence: &Fence, log: LogName, birth: Pos
     fence.sweep_later(intent.clone());
     let own_env = env.clone();
     env.spawn(async move {
-        if let Some(_turn) = fence.turn_to_collect().await {
+        if let Some(_turn) = fence.turn_to_collect(intent.clone()).await {
             Box::pin(collect_if_deleted(&own_env, &fence, &intent)).await;
         }
     });

@@ -191,8 +191,9 @@ impl Scanner<'_> {
             // Lookups are queued even if the snapshots cannot be read, as the slower way to the same rows.
             let outcome = snapshots::restore(local, &part).await;
             let doubtful = unexplained(local, &part).await;
-            reconciler
-                .enqueue(doubtful.iter().filter(|it| !reconciler.collector.is_pinned(it)).cloned());
+            let is_wasted =
+                |it: &Intent| reconciler.collector.is_pinned(it) || local.fence.is_collecting(it);
+            reconciler.enqueue(doubtful.iter().filter(|it| !is_wasted(it)).cloned());
             unnoted.extend(
                 part.unnoted.iter().filter(|it| doubtful.binary_search(it).is_err()).cloned(),
             );
