@@ -16,7 +16,7 @@ By the code, a token from before format 6, whose life has no mark, would even ha
 
 ## Fix
 
-An export leaves out a machine token unless it has one of that token's machines. The token then gets 401.
+An export leaves out a machine token unless it has all of that token's machines. The token then gets 401.
 
 ## Tests
 
@@ -24,4 +24,4 @@ An export leaves out a machine token unless it has one of that token's machines.
 
 ## Cost
 
-A token for several machines, of which the export has some, still behaves as before for the names of the others. Its text holds their lives, so the export cannot narrow it.
+A token for several machines, of which one has been deleted, must be made again for the others. Its text holds their lives, so the export cannot narrow it.

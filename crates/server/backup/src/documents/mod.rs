@@ -74,12 +74,12 @@ impl Documents {
         self.spaces().flat_map(|(_, it)| it.tokens.values()).flat_map(|it| &it.machines).collect()
     }
 
-    /// Drops the machine tokens that are for no machine which `is_exported`. A restored fleet would not know
-    /// that the lives which they are for have ended.
+    /// Drops the machine tokens that name any machine but those for which `is_exported` holds. A restored
+    /// fleet would not know that such a machine's life has ended.
     pub fn drop_stray_tokens(&mut self, is_exported: impl Fn(&Name) -> bool) {
         let projects = self.projects.values_mut().map(|it| &mut it.space);
         for Space { tokens, .. } in projects.chain([&mut self.operator]) {
-            tokens.retain(|_, it| it.machines.is_empty() || it.machines.iter().any(&is_exported));
+            tokens.retain(|_, it| it.machines.iter().all(&is_exported));
         }
     }
 

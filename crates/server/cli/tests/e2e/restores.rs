@@ -114,6 +114,7 @@ async fn the_token_of_a_deleted_machine_is_refused_for_good_by_a_restored_fleet(
     operator.delete("wren").await.unwrap();
     operator.make("wren").await;
     let ended = operator.create_token(&["wren"], 3600).await.unwrap().token;
+    let of_both = operator.create_token(&["vole", "wren"], 3600).await.unwrap().token;
     operator.delete("wren").await.unwrap();
     succeeds(&mut with_file(&lab, &lab, "export")).await;
 
@@ -121,7 +122,9 @@ async fn the_token_of_a_deleted_machine_is_refused_for_good_by_a_restored_fleet(
     succeeds(&mut with_file(&lab, &lab, "import")).await;
     lab.restart(0).await.unwrap();
     operator.make("wren").await;
-    assert_eq!(refusal(operator.with_token(&ended).count("wren").await), 401);
+    for token in [ended, of_both] {
+        assert_eq!(refusal(operator.with_token(&token).count("wren").await), 401);
+    }
 }
 
 #[tokio::test]
