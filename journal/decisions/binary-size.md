@@ -37,6 +37,8 @@ With the rest of that day's code the binary had 60.2 MB, which left too little r
 Each was built once, with its symbols, and stripped afterwards. That left the guests' program with its symbols, so their 1.0 MB has been subtracted. The computer had five tasks for each core,
 and the times show only that the host's one unit takes minutes more. The speed of neither binary was measured. If room runs out again, the second row is two lines less in `Cargo.toml`.
 
+With a setting of its own, the package `roost` lost the profile's `strip`, and the first real build had 73.8 MB, of which 14.7 were symbols. It now has that setting too.
+
 The aim was 50 MB, and **it is missed.** What is left is spread thinly: no function of ours has more than 0.4 MB, and the standard library's generic code, such as `BTreeMap` and sorting, has about 9 MB.
 The known ways down are that second row, and building the host and the last pass of LTO for size. [`scripts/release` does two of those](packages.md#the-binarys-size). The first makes each build minutes longer,
 and the others touch the code that every request runs, by an amount that nobody has measured. So `scripts/test` holds `cargo build --release` to 62 MB, and `scripts/release` holds its own binary to 50, though the gate does not run that script.
