@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 750: 717 fixed, 19 open, 2 assumed, 12 limit.
+There are 751: 718 fixed, 19 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -787,3 +787,4 @@ There are 750: 717 fixed, 19 open, 2 assumed, 12 limit.
 | P2220 | [A restored fleet kept a deleted family's packs for an unrelated machine](P2220-restored-fleet-keeps-a-deleted-family.md) | fixed |  |
 | P2222 | [One command left an audit line for each half MiB of its output](P2222-output-fills-the-audit-log.md) | fixed |  |
 | P2240 | [A scan of the index looked up the deletes that its own host was collecting](P2240-scan-looks-up-what-its-host-is-collecting.md) | fixed |  |
+| P2241 | [On a busy computer, a build with the largest disk ran out of time to boot](P2241-build-has-no-time-to-grow-its-disk.md) | fixed |  |

@@ -113,6 +113,7 @@ impl Machine {
             disk: Arc::new(NoDisk),
             volume: None,
             resume: self.resume.take(),
+            extra_boot_time: Duration::ZERO,
         };
         let (cpu, began) = (cpu_time(), Instant::now());
         let guest = self.driver.start(launch).await?;

@@ -105,6 +105,8 @@ pub struct Launch {
     pub console: Console,
     /// What its clock is set by, unless that is this computer's wall clock.
     pub clock: Option<Clock>,
+    /// How much longer than usual a boot may take.
+    pub extra_boot_time: std::time::Duration,
 }
 
 /// The memory of a host's computer, or of its control group if that has less.

@@ -197,6 +197,8 @@ impl Builder {
             resume,
             outbound: outbound.then(|| Arc::new(OpenGate) as _),
             clock: None,
+            // An emulated guest needs 20 s of CPU to grow a filesystem to 1 TiB, and a build boots only once.
+            extra_boot_time: std::time::Duration::from_millis(u64::from(shape.disk_mib) / 8),
             console: Default::default(),
         };
         // A boot that grows a large filesystem writes more than the disk holds uncommitted.

@@ -357,7 +357,7 @@ impl Shared {
         // A slow bucket takes none of the boot's time.
         let start = || async {
             let boot = supply.boot(&*launch.disk).await?;
-            let deadline = Instant::now() + BOOT_TIMEOUT;
+            let deadline = Instant::now() + BOOT_TIMEOUT + launch.extra_boot_time;
             let qemu = Qemu::start(&self.installed, config, Some(boot)).await;
             let qemu = qemu.map_err(GuestError::unavailable)?;
             qemu.boot_step(deadline, start_kernel(&qemu)).await.map(|()| (qemu, deadline))
@@ -373,7 +373,7 @@ impl Shared {
             (None, None) => start().await,
             (None, Some(snapshot)) => {
                 metrics::counter!("roost_linux_snapshot_boots_total").increment(1);
-                let deadline = Instant::now() + BOOT_TIMEOUT;
+                let deadline = Instant::now() + BOOT_TIMEOUT + launch.extra_boot_time;
                 let qemu = self.take_process(config).await.map_err(GuestError::unavailable)?;
                 qemu.boot_step(deadline, snapshot.load(&qemu, &launch.memory)).await?;
                 Ok((qemu, deadline))

@@ -110,6 +110,7 @@ impl Machine {
             disk: self.disk.clone(),
             volume: Some(self.volume.clone()),
             resume: self.resume.clone(),
+            extra_boot_time: Duration::ZERO,
         }
     }
 

@@ -391,6 +391,7 @@ impl Owner<'_> {
                 host: self.context.machines.services.host.clone(),
                 last_rules: self.context.status.last_rules(self.ownership.life),
             })),
+            extra_boot_time: Duration::ZERO,
         }
     }
 
