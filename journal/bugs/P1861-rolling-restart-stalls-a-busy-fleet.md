@@ -1,6 +1,6 @@
 # P1861. A rolling restart of a busy fleet stalls requests
 
-**State:** fixed
+**State:** partly fixed
 
 **Found by:** a separate test of `51536816`, on real processes. [The simulator](../decisions/simulated-cpu.md#the-peak-load) showed it too.
 
@@ -18,4 +18,9 @@ A leaving host handed over up to 64 machines at once, to hosts that were chosen 
 
 ## Tests
 
-`a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s` and `a_rolling_restart_that_waits_for_the_fleet_to_settle_moves_few_machines_twice`.
+`a_rolling_restart_of_a_busy_fleet_leaves_no_request_unserved` and `a_rolling_restart_that_waits_for_the_fleet_to_settle_moves_few_machines_twice`.
+
+## Known issue
+
+If the hosts' cores are 60% busy, a rolling restart can hold more than 1% of requests for over 2 s. Wait for `settled` between hosts.
+`known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s` shows it.

@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 751: 718 fixed, 19 open, 2 assumed, 12 limit.
+There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -763,7 +763,7 @@ There are 751: 718 fixed, 19 open, 2 assumed, 12 limit.
 | P1828 | [A restore that worked showed only "No such file or directory"](P1828-dashboard-restore-shows-a-false-error.md) | fixed |  |
 | P1829 | [A question that was left open for 3 s showed a false outage](P1829-dashboard-question-shows-an-outage.md) | fixed |  |
 | P1860 | [A busy fleet stays swamped long after an outage or a surge](P1860-busy-fleet-stays-swamped.md) | open |  |
-| P1861 | [A rolling restart of a busy fleet stalls requests](P1861-rolling-restart-stalls-a-busy-fleet.md) | fixed |  |
+| P1861 | [A rolling restart of a busy fleet stalls requests](P1861-rolling-restart-stalls-a-busy-fleet.md) | partly fixed |  |
 | P1862 | [One throttled folder starves a whole host of the bucket](P1862-one-throttled-folder-starves-a-host.md) | fixed |  |
 | P1931 | [`roost webhook ls` got 400](P1931-webhooks-cannot-be-listed.md) | fixed |  |
 | P2040 | [Hosts' cores can still be over 20 points apart 30 s after a fault](P2040-cores-stay-uneven-after-a-kill.md) | open |  |

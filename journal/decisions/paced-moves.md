@@ -74,7 +74,7 @@ to 3 s. So a host now sheds only above a pressure of its own that the usual peak
 | **65** | none | 87 to 136 | 31, 26, 31, 33, 23, 29 | 16 to 18 |
 | 75, or never | none | 87 to 136 | 45 to 50 | 30, 4, 6, 12, 4, 5 |
 
-The floor does not hold in a rolling restart, whose machines must move anyway. With it, that fault's p99 was 2.01 s.
+With moves that no longer come back, a rolling restart that does not wait for `settled` has a p99 of 2.01 s, and one that waits 1.45 s (seed 0). Lifting the floor during a restart changed nothing in the first, and was not kept.
 
 So the target of 20 points is [missed](../bugs/P2040-cores-stay-uneven-after-a-kill.md), for the sake of a calm fleet's p99.
 

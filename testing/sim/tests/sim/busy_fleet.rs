@@ -68,11 +68,17 @@ fn known_bug_a_busy_fleet_is_as_usual_10_s_after_a_surge() {
     assert!(run(Fault::Surge, 15).usual_after <= seconds(10), "the fleet stayed swamped");
 }
 
+#[test]
+fn a_rolling_restart_of_a_busy_fleet_leaves_no_request_unserved() {
+    assert_eq!(run(Fault::Roll, 60).unserved, 0);
+}
+
 /// P1861.
 #[test]
-fn a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s() {
-    let report = run(Fault::Roll, 60);
-    assert!(report.all_p99 < seconds(2) && report.unserved == 0, "requests stalled");
+#[should_panic(expected = "requests stalled")]
+fn known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s() {
+    let p99 = |seed| Scenario::busy_linux(Fault::Roll, seconds(60)).run(seed).all_p99;
+    assert!((0..16).all(|seed| p99(seed) < seconds(2)), "requests stalled");
 }
 
 #[test]

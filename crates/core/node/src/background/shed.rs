@@ -89,23 +89,20 @@ pub(super) async fn shed(
 }
 
 /// The room of the hosts that are much less busy than this one. Each one's distance from the fleet's mean
-/// is shared among the hosts above that mean.
+/// is shared among the hosts above that mean. A move costs its machine more than the usual peak does, so
+/// only a host that is well above that peak looks for room.
 fn room_elsewhere(local: &LocalIncarnation) -> Room {
     let own = local.machines.summary();
     if own.draining
         || !local.lease.is_live()
         || !local.machines.moves.under_way.is_empty()
-        || !is_much_busier(&own, 0)
+        || cpu_of(&own) <= 3 * PRESSURE_GAP
     {
         return Room::new();
     }
     let mut hosts = local.gossip().members();
     hosts.retain(|it| it.status == Status::Alive && it.summary.condition.is_some());
     let is_rolling = hosts.iter().any(|it| it.summary.draining && it.summary.machines > 0);
-    // A move costs its machine more than the usual peak does. In a rolling restart it must move anyway.
-    if !is_rolling && cpu_of(&own) <= 3 * PRESSURE_GAP {
-        return Room::new();
-    }
     hosts.retain(|it| !it.summary.draining);
     let cpu = |it: &Member| f32::from(cpu_of(&it.summary));
     let mean = hosts.iter().map(cpu).sum::<f32>() / hosts.len() as f32;
