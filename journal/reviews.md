@@ -1539,3 +1539,23 @@ A separate test drove `8bb18f86` with emulated Linux guests on a very busy compu
 Streams, WebSockets, a server that speaks first, and one that waits on a real network were not tried.
 
 The reader's own changes to the outside check, which allow a zoned fleet 38 s after the loss of every host, have had no second reading.
+
+## A reading of the last changes before format 7's release
+
+A separate reader judged `0466b16b..744d861b`, `61e76609` and `15b7cf28`. **All of this comes from reading.** Nothing was built or run, and the journal's figures were not checked.
+
+| Change to a test or a checker | Verdict |
+| --- | --- |
+| P1861's test is a known bug again (`9dadd810`) | **Weaker, and said so.** Unserved requests, wrong answers and lost memory are still checked. But nothing bounds a hurried restart's p99 now, so it could rise far above 2.01 s unseen. The fix of P2180 made the test fail, and the system was not mended. |
+| P1583's test goes from 780 to 800 ms (`57f139e8`) | Sound, since `failover` is promised up to 0.8 s. No test keeps the gain at 780 ms: the passing one for an always slow bucket ends at 600. |
+| A build's boot has up to 131 s more (`d255379e`) | Sound. It changes the product, and the test is as it was. A machine's own boot still has 28 s. |
+| P2180's test, the token's test and the test of shedding | The first two are stricter. The third keeps its limit, but the floor of shedding was chosen on its seeds, as the journal says. |
+| The outside check (`61e76609`), in its second reading | Sound. The longer waits match the documents, and the new mix demands more. `schedules.py` allows 58 s after any wipe, so it is lax if `--faults` names no fault of a zone. No self-test was added for the new rules. |
+
+| Change to the product | Verdict |
+| --- | --- |
+| One queue for all watchers (`15b7cf28`) | No untold loss, leak or deadlock was found. **One watcher can now stall every call on files.** A recursive `CreateWatcher` holds the queue's lock while it walks a cold tree. Each poll of any other watcher waits for that lock on one of the agent's eight file threads, even if its client has gone. After six or seven polls, no thread is left until the walk ends. |
+| An export drops a token if any of its machines is missing (`09838d00`) | Safe, but wider than the guide says. Make a token for `vole` and `wren`, and let an export leave `wren` out as damaged. The token is dropped with no word, and `vole`'s client gets 401 after a restore. |
+| A host claims no machine that it has just released (`87f9f157`) | Nothing found. If the heir dies, the old owner refuses for 2 s at most. |
+| A scan passes over its host's own deletes (`0c2f418f`) | Nothing found. Their shards stay open, and the mark goes when the task ends or is dropped. |
+| The floor of shedding (`4d9131c7`) | Nothing found. By the journal's own table, the fleet is usual again later after a kill than with no shedding, in five seeds of six. |
