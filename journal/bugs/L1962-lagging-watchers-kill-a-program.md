@@ -42,4 +42,4 @@ watch there for as long as any watcher needs it. One task takes the events in, f
 
 ## Cost
 
-If the agent falls 16,384 changes behind, every watcher is told of a gap, even one whose own directory was quiet. A machine gets the fix at its next boot.
+If the agent falls 16,384 changes behind, every watcher is told of a gap, even one whose own directory was quiet. All watchers wait while one walks a large tree. A machine gets the fix at its next boot.

@@ -70,7 +70,9 @@ fn known_bug_a_busy_fleet_is_as_usual_10_s_after_a_surge() {
 
 #[test]
 fn a_rolling_restart_of_a_busy_fleet_leaves_no_request_unserved() {
-    assert_eq!(run(Fault::Roll, 60).unserved, 0);
+    let report = run(Fault::Roll, 60);
+    assert_eq!(report.unserved, 0);
+    assert!(report.all_p99 < seconds(3));
 }
 
 /// P1861.

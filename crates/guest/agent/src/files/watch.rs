@@ -14,7 +14,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::queue::{Queue, Subscription};
 use super::unread::{Changes, Unread};
-use super::{in_thread_pool, links};
 use crate::protocol::filesystem::{Watch, Watched, Watcher};
 use crate::protocol::{Code, Empty, RpcError};
 use crate::spool::Room;
@@ -66,12 +65,7 @@ impl Watchers {
             Ok::<_, RpcError>((queue.clone(), AbortOnDropHandle::new(tokio::spawn(queue.run()))))
         };
         let queue = self.queue.get_or_try_init(start).await?.0.clone();
-        let (user, unread) = (user.clone(), Arc::new(Unread::new(&self.room)));
-        in_thread_pool(move || {
-            let root = links::follow(&user, &user.resolve(&watch.path));
-            queue.subscribe(user, root, watch, unread)
-        })
-        .await
+        queue.subscribe(user.clone(), watch, Arc::new(Unread::new(&self.room))).await
     }
 
     pub async fn create(&self, user: &User, watch: Watch) -> Result<Watcher, RpcError> {

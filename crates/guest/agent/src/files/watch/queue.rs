@@ -5,18 +5,16 @@
 
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use roost_init::accounts::User;
 use rustix::fs::inotify::{self, CreateFlags};
 use tokio::io::unix::AsyncFd;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 
 use super::tree::Tree;
-use crate::files::in_thread_pool;
 use crate::files::unread::Unread;
+use crate::files::{in_thread_pool, links};
 use crate::protocol::RpcError;
 use crate::protocol::filesystem::Watch;
 
@@ -25,8 +23,8 @@ const HEADER_BYTES: usize = 16;
 
 pub struct Queue {
     inotify: Arc<AsyncFd<OwnedFd>>,
-    /// Whoever holds this may wait for the disk.
-    trees: Mutex<Vec<Tree>>,
+    /// Whoever holds this may wait for the disk, so the others must wait without one of the few threads.
+    trees: Arc<Mutex<Vec<Tree>>>,
     has_closed_watchers: Notify,
 }
 
@@ -49,7 +47,7 @@ impl Queue {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)
             .map_err(|error| RpcError::own(what, error))?;
         let inotify = crate::pollable(inotify).map_err(|error| RpcError::own(what, error))?.into();
-        Ok(Arc::new(Self { inotify, trees: Mutex::default(), has_closed_watchers: Notify::new() }))
+        Ok(Arc::new(Self { inotify, trees: Arc::default(), has_closed_watchers: Notify::new() }))
     }
 
     /// Takes events in as they come, whether or not a client asks for them.
@@ -63,30 +61,32 @@ impl Queue {
         }
     }
 
-    /// Starts to put the changes under `root` in `unread`. That may wait for the disk.
-    pub fn subscribe(
+    /// Starts to put the changes that `watch` asks for in `unread`.
+    pub async fn subscribe(
         self: Arc<Self>,
         user: User,
-        root: PathBuf,
         watch: Watch,
         unread: Arc<Unread>,
     ) -> Result<Subscription, RpcError> {
-        let mut tree = Tree::new(self.inotify.clone(), user, root, watch, unread.clone());
-        let mut trees = self.trees.lock();
-        // The events that are queued already are older than this watcher.
-        self.catch_up(&mut trees);
-        let started = tree.start();
-        trees.push(tree);
-        self.sweep(&mut trees);
-        drop(trees);
-        started.map(|()| Subscription { queue: self, unread })
+        let mut trees = self.trees.clone().lock_owned().await;
+        in_thread_pool(move || {
+            let root = links::follow(&user, &user.resolve(&watch.path));
+            let mut tree = Tree::new(self.inotify.clone(), user, root, watch, unread.clone());
+            // The events that are queued already are older than this watcher.
+            self.catch_up(&mut trees);
+            let started = tree.start();
+            trees.push(tree);
+            self.sweep(&mut trees);
+            started.map(|()| Subscription { queue: self, unread })
+        })
+        .await
     }
 
     /// Gives the watchers all that has happened before this call.
     pub async fn take_in(self: &Arc<Self>) -> Result<(), RpcError> {
-        let own = self.clone();
+        let (own, mut trees) = (self.clone(), self.trees.clone().lock_owned().await);
         in_thread_pool(move || {
-            own.catch_up(&mut own.trees.lock());
+            own.catch_up(&mut trees);
             Ok(())
         })
         .await
