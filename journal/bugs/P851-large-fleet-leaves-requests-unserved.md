@@ -13,6 +13,7 @@ Emulated Linux machines took 22 s to answer at p99 if the survivors were half bu
 
 If every host is lost at the peak, and the bucket cannot send all that the cold wakes need, machines answer late and some requests are refused for over 30 s.
 Emulated Linux machines can miss `failover` on busy survivors. In the simulator their p99 is 8 to 15 s if one host is lost while the cores are half busy, and 14 to 17 s if a zone is lost at 60%.
+Real hosts of one core each [do worse](../runs/peak-in-turn.md), and worse than with the release before: the loss of one in six at the peak left 28 to 262 of about 1,400 calls unserved.
 `known_bug_after_every_host_is_wiped_at_the_peak_machines_answer_within_ten_seconds`,
 `known_bug_lost_linux_machines_answer_within_ten_seconds_on_half_busy_survivors` and
 `known_bug_a_silent_zones_emulated_machines_answer_within_ten_seconds_in_a_busy_fleet` show these. The runs on 400 hosts have not been repeated.
