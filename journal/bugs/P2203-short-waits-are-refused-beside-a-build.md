@@ -17,7 +17,8 @@ requests, so the limit stays near ten. By its CPU, its rate and its latency, thi
 ## What was considered
 
 Only a change of the limit tells the two apart: with more requests, a server that waits is no slower. So the host could raise the limit for a round when requests wait, and keep it if the latency holds.
-That is untried. It could also lower a limit that has run away, as in [P2202](P2202-long-waits-are-refused-beside-a-build.md).
+[A first try](P2203-trial.patch) raises it by half for as long as the CPU for each answer falls. In unit tests that cures the guest with a whole core, but 6 of 48 mixes still have refusals, against 8.
+It changes every overloaded guest and has not run in the simulator, so it is not in. Such a rule could also lower a limit that has run away, as in [P2202](P2202-long-waits-are-refused-beside-a-build.md).
 
 ## Known issue
 
