@@ -58,6 +58,41 @@ A cell has the three runs in order. Waits are in milliseconds, and an unserved c
 - Where the new build used more CPU with no fault, fewer of its calls were wakes, so its idle sleeps [were being put off](../decisions/cpu-scheduler.md). Whether that is a cause or an effect is not known.
   A guest that stays awake may cost more than the simulator charges, which would keep the cores full and the sleeps put off. Moves by pressure and the guests' limit are the other suspects.
 
+## Switching off the suspects
+
+**The slowness with no fault did not recur at `8dfb81b3`, so its cause is still not known.** After a kill, the killed host's machines were served sooner without the guests' limit, in all three runs.
+
+A release build of `8dfb81b3` had a patch, not kept, by which environment variables switched off four things:
+
+- **S,** the delay of idle sleeps: `patience` in `await_cpu_for_sleep` was zero.
+- **L,** the guests' limit: `has_room` in `guest_limit.rs` was always true.
+- **M,** shedding: `room_elsewhere` was empty.
+- **C,** the spare connection: `open_ahead` was not called.
+
+The computer was of the same kind, and guests were emulated. Each of three runs had four fleets side by side, on 8 cores each, and the fleets changed cores between runs. No answer was wrong.
+
+```sh
+scripts/bench --parents 4 --heap-mb 16 --rate 46 --faults kill --seconds 24 --after-s 20 --longest-s 20
+```
+
+| What | As it is | S off | L off | All four off |
+| --- | --- | --- | --- | --- |
+| **No fault** (1,044 to 1,179 calls, all served): CPU, % | 53, 49, 51 | 60, 61, 47 | 56, 50, 50 | 57, 51, 51 |
+| … wakes, % | 36, 38, 37 | 37, 32, 38 | 36, 38, 38 | 37, 35, 37 |
+| … p50 | 53, 46, 50 | 66, 80, 38 | 57, 48, 45 | 60, 50, 51 |
+| … p99 | 355, 329, 299 | 4,821, 3,451, 337 | 388, 356, 330 | 982, 609, 398 |
+| **`kill -9`** (875 to 963 calls): unserved | 0, 0, 0 | 0, 4, 0 | 0, 0, 0 | 0, 0, 0 |
+| … its machines (136 to 162 calls), p50 | 814, 779, 2,841 | 1,903, 3,828, 7,178 | 105, 233, 1,724 | 1,434, 4,394, 1,653 |
+| … its machines, p90 | 8,326, 6,910, 16,598 | 13,723, 26,779, 19,625 | 1,553, 2,112, 7,828 | 14,681, 14,843, 12,369 |
+| … the others, p90 | 367, 418, 864 | 508, 788, 1,008 | 285, 402, 1,339 | 809, 1,056, 1,206 |
+| … machines that moved twice, of 72 | 2, 2, 1 | 1, 0, 1 | 1, 0, 1 | 0, 0, 0 |
+| … usual again, s, if within 20 | 16, no, no | 5, no, no | no, no, no | no, no, no |
+
+- **The delay of sleeps seems to help.** With only S off, the waits after a kill in this table were longer in every run.
+- **The guests' limit is the best suspect after a kill.** But the ranges overlap, and the fleet with all four off, which also had no limit, was slower than the unchanged one in two runs of three.
+- **These runs do not show that the regression is mended.** Neither `51536816` nor `8bb18f86` ran here. There were four parents and not six, the fleets beside had other work, and the unchanged fleet used only about 51% of its CPU, which is below the peak load.
+- M and C were not switched off alone, and no zone fell silent. No count of the hosts confirmed that a switch took effect.
+
 ## A flood of creates
 
 After the kill, a probe host on one of those cores was offered creates for 15 s, beside ten small wakes a second. The other fleets were still running. One Python process made the load, and 7,000 a second is about its limit.
