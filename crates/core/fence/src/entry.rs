@@ -95,7 +95,7 @@ pub fn base_after(
 ///
 /// # Panics
 /// If the record has a required field that `format` has no place for. Whoever sets such a field
-/// must first ask [`Formats::has_v7`].
+/// must first ask [`Formats::has_v8`].
 pub fn trailer(log: &LogName, record: &Record, format: FleetFormat) -> Bytes {
     let footer = Footer::Named;
     let encode =

@@ -1,10 +1,9 @@
 //! JSON with a checksum, which a reader that does not know of it passes over.
 //!
 //! An object has it as a last field, `checksum`. Any other value has no place for a field, so it is
-//! [wrapped](encode_in) in an object. Up to format 6 it is followed by a line of blanks and tabs instead, one
+//! [wrapped](encode) in an object. Up to format 6 it is followed by a line of blanks and tabs instead, one
 //! for each bit. JSON that ends in neither is taken as it is, because earlier builds and operators write that.
 
-use roost_types::Formats;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,16 +13,10 @@ const BLANKS: usize = 64;
 
 /// The bytes of `value`, with their checksum.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    encode_at_depth(value, 1)
-}
-
-/// The same for a `value` that may be no object, in the encoding of the fleet's format.
-pub fn encode_in(formats: &Formats, value: &impl Serialize) -> Vec<u8> {
-    let bytes = encode(value);
-    if formats.has_v7() && !bytes.ends_with(b"}") {
-        encode(&Wrapped { wrapped: value })
-    } else {
-        bytes
+    let json = serde_json::to_vec(value).expect("it is plain data");
+    match json.ends_with(b"}") && json != b"{}" {
+        true => with_checksum(&json, 1),
+        false => encode_at_depth(&Wrapped { wrapped: value }, 1),
     }
 }
 
@@ -77,8 +70,6 @@ fn blanks(json: &[u8]) -> [u8; BLANKS] {
 
 #[cfg(test)]
 mod tests {
-    use roost_types::FleetFormat;
-
     use super::*;
     use crate::document::Versioned;
 
@@ -101,11 +92,9 @@ mod tests {
     }
 
     #[test]
-    fn a_list_has_its_checksum_in_a_field_once_the_fleet_has_format_7() {
-        let (formats, list) = (Formats::up_to(FleetFormat::V7), vec![7]);
-        assert_eq!(encode_in(&formats, &list), encode(&list));
-        formats.advance_to(FleetFormat::V7);
-        let mut bytes = encode_in(&formats, &list);
+    fn a_list_has_its_checksum_in_a_field() {
+        let list = vec![7];
+        let mut bytes = encode(&list);
         assert!(bytes.starts_with(br#"{"wrapped":[7],"checksum":""#));
         assert_eq!(decode(&bytes), Some(list));
         bytes[12] = b'8';

@@ -86,10 +86,10 @@ impl Versions {
     }
 }
 
-/// The fleet is still at format 6, which has no place for this field or feature.
+/// The fleet is still at format 7, which has no place for this field or feature.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "{0} needs format 7, which the fleet moves to once every host has been upgraded. \
+    "{0} needs format 8, which the fleet moves to once every host has been upgraded. \
      `roost fleet show` names those that have not"
 )]
 pub struct NeedsNewerFormat(pub String);

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::NeedsNewerFormat;
-use crate::{Epoch, Formats, HostName, IncarnationId, Name, PackedLabels};
+use crate::{Epoch, HostName, IncarnationId, Name, PackedLabels};
 
 /// What has happened. New kinds go at the end: hosts send these to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,12 +50,6 @@ impl EventKind {
         (Self::Deleted, "machine.deleted"),
         (Self::SetAside, "machine.set_aside"),
     ];
-
-    /// Refuses a choice of `kinds` that some host of the fleet could not read.
-    pub fn check_all(kinds: &[Self], formats: &Formats) -> Result<(), NeedsNewerFormat> {
-        let is_new = kinds.contains(&Self::SetAside);
-        if is_new { formats.require_v7("the event machine.set_aside") } else { Ok(()) }
-    }
 
     /// What the API calls it.
     pub fn as_str(self) -> &'static str {

@@ -17,12 +17,12 @@ pub struct FleetFormat(pub u32);
 impl FleetFormat {
     /// The oldest format that this build writes, and whose hosts it runs beside. It reads what all
     /// earlier ones have stored.
-    pub const OLDEST: Self = Self(6);
+    pub const OLDEST: Self = Self(7);
     /// The newest format that this build knows.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 
-    /// The one gate for all that a host of format 6 cannot read.
-    pub const V7: Self = Self(7);
+    /// The one gate for all that a host of format 7 cannot read.
+    pub const V8: Self = Self(8);
 
     /// The format after this one.
     pub const fn next(self) -> Self {
@@ -71,14 +71,14 @@ impl Formats {
         FleetFormat(self.current.load(SeqCst))
     }
 
-    /// Whether this process may write and send what only format 7 has. Once true, always true.
-    pub fn has_v7(&self) -> bool {
-        self.current() >= FleetFormat::V7
+    /// Whether this process may write and send what only format 8 has. Once true, always true.
+    pub fn has_v8(&self) -> bool {
+        self.current() >= FleetFormat::V8
     }
 
-    /// Refuses `feature`, in words for a client, until the fleet has reached format 7.
-    pub fn require_v7(&self, feature: &str) -> Result<(), NeedsNewerFormat> {
-        if self.has_v7() { Ok(()) } else { Err(NeedsNewerFormat(feature.to_owned())) }
+    /// Refuses `feature`, in words for a client, until the fleet has reached format 8.
+    pub fn require_v8(&self, feature: &str) -> Result<(), NeedsNewerFormat> {
+        if self.has_v8() { Ok(()) } else { Err(NeedsNewerFormat(feature.to_owned())) }
     }
 
     /// Notes that the bucket has shown the fleet to be at `format`. Returns whether that is news.

@@ -284,8 +284,7 @@ impl Builder {
             devices =
                 self.during(async { Ok(captured.await.context("it does not stop")??) }).await?;
             self.image.snapshot.platform = guest.platform();
-            self.image.snapshot.software =
-                guest.software().filter(|_| self.shop.env.formats().has_v7()).map(Box::new);
+            self.image.snapshot.software = guest.software().map(Box::new);
             guest.kill().await;
         }
         let devices = DeviceState::Inline(as_image(&devices)?);

@@ -67,7 +67,7 @@ impl Workshop {
     ) -> Self {
         let own_fence = || Fence::new(env.clone(), bucket.clone());
         let (fence, records) =
-            (node.as_ref().map_or_else(own_fence, Node::fence), Records::new(env.clone(), bucket));
+            (node.as_ref().map_or_else(own_fence, Node::fence), Records::new(bucket));
         Self { env, fence, records, chunks, driver, scratch, node, retries_for: RETRY_FOR }
     }
 

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use roost_chunks::PackId;
 use roost_store::MemoryBackend;
-use roost_types::{Epoch, FleetFormat, IncarnationId, Kind, LogName, Name};
+use roost_types::{Epoch, IncarnationId, Kind, LogName, Name};
 use tokio_util::sync::CancellationToken;
 
 pub use self::calls::CallId;
@@ -119,8 +119,6 @@ pub struct Oracle {
     guests: Vec<epoch_state::Birthplace>,
     /// The guests that are frozen, and have not been killed.
     frozen: BTreeSet<GuestId>,
-    /// Whether the fleet's format lets a claim await the last owner's guest.
-    awaits_guests: bool,
     taken: BTreeMap<(Name, Epoch), superseded::Taken>,
     /// The latest epoch of each name that a client can have seen anything of.
     seen: BTreeMap<Name, Epoch>,
@@ -159,7 +157,6 @@ impl Oracle {
             epoch_states: BTreeMap::new(),
             guests: Vec::new(),
             frozen: BTreeSet::new(),
-            awaits_guests: setup.max_format.is_none_or(|it| it >= FleetFormat::V7),
             taken: BTreeMap::new(),
             seen: BTreeMap::new(),
             ledger: calls::Ledger::default(),

@@ -55,7 +55,7 @@ impl Oracle {
             at: self.now(),
             live: old.live,
             durable: old.durable(),
-            is_owed: self.awaits_guests && !self.is_asked(name, |ask| *ask == Ask::Delete),
+            is_owed: !self.is_asked(name, |ask| *ask == Ask::Delete),
             may_lack_memory: old.has_failed || self.may_be_ended_by_a_call(name),
             kept: None,
             undone: None,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use roost_sim::{Setup, World};
-use roost_types::{Code, Encrypted, FleetFormat, LogName, Name, Result, Update};
+use roost_sim::World;
+use roost_types::{Encrypted, LogName, Name, Result, Update};
 
 use crate::script::*;
 
@@ -34,14 +34,5 @@ fn an_acknowledged_env_replaces_the_old_one_and_outlives_its_host() {
         assert!(world.kill(&owner));
         refused_in_time_until_served(world, &others[0], &machine).await;
         assert_eq!(stored(world, &machine), variables(&["C"]));
-    });
-}
-
-#[test]
-fn an_env_cannot_be_changed_while_an_older_host_might_own_the_machine() {
-    scenario_times(1, Setup { max_format: Some(FleetFormat::OLDEST), ..hosts(2) }, async |world| {
-        let machine = populate(world, "m", 1, 0).await.remove(0);
-        let refusal = set(world, &machine, &["A"]).await.expect_err("it needs format 7");
-        assert_eq!((refusal.code, stored(world, &machine)), (Code::Unprocessable, variables(&[])));
     });
 }

@@ -214,17 +214,7 @@ fn a_host_that_is_told_to_leave_as_it_finds_its_lease_ended_saves_its_guests() {
 
 #[test]
 fn a_leaving_host_whose_last_sleep_is_fenced_hands_it_over() {
-    fence_a_last_sleep(hosts(3), Ok(()));
-}
-
-#[test]
-fn before_format_7_a_leaving_host_whose_last_sleep_is_fenced_says_that_it_lost_the_machine() {
-    let setup = Setup { max_format: Some(roost_types::FleetFormat::OLDEST), ..hosts(3) };
-    fence_a_last_sleep(setup, Err(roost_node::Unsaved::Taken(1)));
-}
-
-fn fence_a_last_sleep(setup: Setup, expected: Result<(), roost_node::Unsaved>) {
-    with_and_without_relays(8, setup, async |world| {
+    with_and_without_relays(8, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (host, others) = owner_and_others(world, name);
         let away = world.break_bucket(bucket(Some(&host), Symptom::Refused));
@@ -238,8 +228,8 @@ fn fence_a_last_sleep(setup: Setup, expected: Result<(), roost_node::Unsaved>) {
             count_at(world, &others[0], name).await.expect("another host takes it");
             drop(away);
         });
-        assert_eq!(outcome, Some(expected));
-        assert_eq!(world.oracle().counted("guests set aside"), u64::from(expected.is_ok()));
+        assert_eq!(outcome, Some(Ok(())));
+        assert_eq!(world.oracle().counted("guests set aside"), 1);
     });
 }
 

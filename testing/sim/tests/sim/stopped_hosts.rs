@@ -247,7 +247,7 @@ fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
                     (&populate(world, "m", 1, 0).await[0], world.hosts().remove(0));
                 *world.max_format.lock() = None;
                 let new = [world.add_host(), world.add_host()];
-                let has_risen = || new.iter().any(|host| host.env.formats().has_v7());
+                let has_risen = || new.iter().any(|host| host.env.formats().has_v8());
                 world.pass_ms(5000).await;
                 is_kept_through(world, machine, 18_000, async {}).await;
                 world.pass_ms(30_000).await;

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use roost_fence::record::Machine;
 use roost_node::{EventFilter, MachineInfo};
 use roost_sim::{Ask, Fault, Host, NarrowLink, Queue, Setup, Symptom, Work, World, name};
-use roost_types::{Code, Epoch, EventKind, FleetFormat, LogName, Name, Settings};
+use roost_types::{Epoch, EventKind, LogName, Name, Settings};
 
 use crate::script::*;
 
@@ -481,23 +481,5 @@ fn hundreds_of_guests_that_return_at_once_are_all_kept_within_seconds() {
             world.until(seconds(15), || world.oracle().counted("guests taken back") == 400).await
         );
         world.settle(false).await;
-    });
-}
-
-#[test]
-fn a_fleet_of_format_6_stores_and_sends_nothing_of_this() {
-    scenario_times(2, Setup { max_format: Some(FleetFormat::OLDEST), ..hosts(3) }, async |world| {
-        let stopped = stopped(world).await;
-        stopped.ask(world, Ask::Request(Work::Count)).await;
-        assert_eq!(record(world, &stopped.machine).awaited, []);
-        drop(stopped.fault);
-        world.pass_ms(10_000).await;
-        assert_eq!((world.guests().len(), world.oracle().counted("guests set aside")), (1, 0));
-
-        let (host, kinds) = (&stopped.others[0], vec![EventKind::SetAside]);
-        let (node, filter) =
-            (host.node().expect("it has started"), EventFilter { kinds, ..Default::default() });
-        let listed = host.process.run(async move { node.events(filter, 1, true).await.map(drop) });
-        assert_eq!(listed.await.expect("it lives").map_err(|it| it.code), Err(Code::Unprocessable));
     });
 }

@@ -94,8 +94,7 @@ impl FleetMember {
         loop {
             let attempt = async {
                 let (mut record, etag) = seen?;
-                // A host of format 6 would drop the list as it wrote the record.
-                if may_begin && record.format >= FleetFormat::V7 {
+                if may_begin {
                     record.cpu_models.get_or_insert_default();
                 }
                 let Some(models) = &mut record.cpu_models else { return Ok(None) };

@@ -208,7 +208,7 @@ impl Fence {
     fn new_fleet(&self, cpu_models: Option<&[String]>) -> FleetRecord {
         let id = format!("{:016x}{:016x}", self.env.random(), self.env.random());
         let format = self.env.formats().max();
-        let cpu_models = cpu_models.filter(|_| format >= FleetFormat::V7).map(Vec::from);
+        let cpu_models = cpu_models.map(Vec::from);
         let keys = Vec::new();
         FleetRecord { version: VERSION, id, format, raising: false, revision: 0, keys, cpu_models }
     }

@@ -326,11 +326,11 @@ async fn hosts_that_found_a_fleet_together_name_one_processor_for_each_kind() {
     for seed in 0..50 {
         let store = MemoryBackend::default();
         let start = async |(number, own)| {
-            let (_, fence) = process(&store, 3 * seed + number, FleetFormat::V7);
+            let (_, fence) = process(&store, 3 * seed + number, FleetFormat::NEWEST);
             choose_model(&join(&fence, "").await.unwrap(), false, own).await.unwrap()
         };
         let chosen = futures::future::join_all((0..).zip(["a1", "a2", "b1"]).map(start)).await;
-        let fence = process(&store, seed, FleetFormat::V7).1;
+        let fence = process(&store, seed, FleetFormat::NEWEST).1;
         let mut models =
             fence.read_fleet(Class::Waiting).await.unwrap().unwrap().cpu_models.unwrap();
         models.sort();
@@ -339,13 +339,13 @@ async fn hosts_that_found_a_fleet_together_name_one_processor_for_each_kind() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_older_fleet_names_a_processor_only_when_asked_to_and_once_it_has_format_7() {
+async fn an_older_fleet_names_a_processor_only_when_asked_to() {
     let store = MemoryBackend::default();
-    join(&process(&store, 0, OLD).1, "").await.unwrap();
-    let (_, fence) = process(&store, 1, FleetFormat::V7);
-    let member = join(&fence, "").await.unwrap();
-    assert_eq!(choose_model(&member, true, "a1").await, None);
-    member.raise_format(&[], |_| false).await.unwrap();
+    let record = format!(
+        r#"{{"version":1,"id":"a","format":{OLD},"raising":false,"revision":1,"keys":[]}}"#
+    );
+    store.put("fleet.json", vec![record.into()], Condition::None).await.unwrap();
+    let (_, fence) = process(&store, 1, FleetFormat::NEWEST);
     let member = join(&fence, "").await.unwrap();
     assert_eq!(choose_model(&member, false, "a1").await, None);
     assert_eq!(choose_model(&member, true, "a1").await.as_deref(), Some("a1"));

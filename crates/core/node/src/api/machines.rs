@@ -61,9 +61,6 @@ impl Node {
     /// Changes a machine's settings, durably. This wakes nothing, and keeps the epoch.
     pub async fn update(&self, target: Target<'_>, update: Update) -> Result<MachineInfo> {
         update.validate()?;
-        if update.environment.is_some() {
-            self.env().formats().require_v7("changing a machine's env")?;
-        }
         let labels = update.labels.clone();
         self.check_labels(labels.as_ref())?;
         let (memory_mib, command) = (update.memory_mib, Command::Update(Box::new(update)));

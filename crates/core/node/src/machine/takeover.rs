@@ -14,7 +14,7 @@ use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
 use super::log_writer::keep_running;
 use super::message::Message;
-use super::table::{Machines, Slot};
+use super::table::Slot;
 use super::{sealed, superseded};
 use crate::absences::host_is_away;
 use crate::admission::refuse_start;
@@ -256,14 +256,12 @@ impl ActorContext {
     /// Whether the last owner of a vacant `machine` may yet return with a guest. This goes by the end of its
     /// lease, which has been read already, and so holds no takeover up.
     fn awaits_guest(&self, machine: &Machine) -> bool {
-        let Machines { env, fence, .. } = &*self.machines;
+        let fence = &self.machines.fence;
         let may_have_one = |owner: &Incarnation| {
             owner.address != self.lease.incarnation().address
                 && fence.seen_end(owner.id).is_none_or(|it| !it.is_handed_over() && !it.is_last())
         };
-        env.formats().has_v7()
-            && !sealed::is_sealed(machine)
-            && machine.owner.as_ref().is_some_and(may_have_one)
+        !sealed::is_sealed(machine) && machine.owner.as_ref().is_some_and(may_have_one)
     }
 
     /// Whether the last owner of a vacant `machine` may have had more of it than the bucket has. A

@@ -45,16 +45,27 @@ impl Tags {
 /// The required fields that hosts of [`FleetFormat::OLDEST`] know. Any other waits for the newest
 /// format. Add to this only when the oldest format is raised.
 const REQUIRED_IN_OLDEST: &[(&str, &[&str])] = &[
+    ("AwaitedGuest", &["arrived"]),
     ("Create", &["image", "volume"]),
     ("Image", &["parent"]),
-    ("Machine", &["held", "mark"]),
+    ("Machine", &["awaited", "held", "mark"]),
     (
         "Profile",
         &["egress", "encrypted_environment", "project", "sleep_while_waiting", "wake_every_s"],
     ),
     ("Resume", &["is_unsynced"]),
     ("Tombstone", &["next_mark"]),
-    ("Update", &["egress", "egress_headers", "labels", "sleep_while_waiting", "wake_every_s"]),
+    (
+        "Update",
+        &[
+            "egress",
+            "egress_headers",
+            "environment",
+            "labels",
+            "sleep_while_waiting",
+            "wake_every_s",
+        ],
+    ),
     ("Volume", &["is_provisional", "origin", "shares"]),
 ];
 

@@ -208,7 +208,6 @@ impl Api {
         node: &Node,
         patience: std::time::Duration,
     ) -> roost_types::Result<roost_types::SoftwareId> {
-        self.env.formats().require_v7("telling which machines are outdated")?;
         self.builds(node).supplies().latest(patience).await
     }
 

@@ -132,7 +132,6 @@ pub fn date_of(id: Uuid) -> u64 {
 /// handler holds many.
 #[derive(Clone)]
 pub struct Records {
-    env: roost_types::Env,
     bucket: Bucket,
 }
 
@@ -148,8 +147,8 @@ fn whole_key(key: &str) -> String {
 }
 
 impl Records {
-    pub fn new(env: roost_types::Env, bucket: Bucket) -> Self {
-        Self { env, bucket }
+    pub fn new(bucket: Bucket) -> Self {
+        Self { bucket }
     }
 
     pub fn now_unix_ms(&self) -> u64 {
@@ -196,7 +195,7 @@ impl Records {
     }
 
     async fn write(&self, key: &str, value: &impl Serialize, only: Condition) -> Result<bool> {
-        let json = json::encode_in(self.env.formats(), value);
+        let json = json::encode(value);
         match Box::pin(self.bucket.put(&whole_key(key), vec![json.into()], only, CLASS)).await {
             Err(StoreError::Refused) => Ok(false),
             written => written.map(|_| true).map_err(failed),

@@ -150,7 +150,6 @@ impl Node {
         &self,
         mut filter: EventFilter,
     ) -> Result<(EventFilter, Portion<Option<Name>>)> {
-        roost_types::EventKind::check_all(&filter.kinds, self.env().formats())?;
         if let Some(own) = self.project() {
             let asked = filter.project.get_or_insert_with(|| own.clone());
             if asked != own {

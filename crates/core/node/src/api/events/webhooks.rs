@@ -164,9 +164,6 @@ impl Node {
             let last = last.unwrap_or_default();
             let mut next = last.clone();
             let outcome = change(&mut next.by_name, has_written.load(Relaxed))?;
-            for webhook in next.by_name.values() {
-                roost_types::EventKind::check_all(&webhook.settings.kinds, env.formats())?;
-            }
             has_written.fetch_or(next != last, Relaxed);
             Ok::<_, Error>(match next == last && closing.is_none() {
                 true => Change::Keep(outcome),

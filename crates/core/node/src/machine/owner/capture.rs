@@ -304,8 +304,7 @@ impl Owner<'_> {
         let has_cached_files = save.is_hung || save.gate.guest.was_saved_with_cached_files();
         let date = self.recovery().capture(!has_cached_files);
         self.captured_on = save.gate.guest.platform();
-        // A host of format 6 would keep this through a boot of its own.
-        let software = save.gate.guest.software().filter(|_| self.env.formats().has_v7());
+        let software = save.gate.guest.software();
         Ok((Capture::new(&self.spaces, date, resume, self.captured_on, software, is_first), pause))
     }
 

@@ -29,13 +29,6 @@ impl Owner<'_> {
         // Its state may be half uploaded.
         let position = machine_of(&record).birth.position;
         machines.fence.sweep_later(Intent { log: LogName::machine(&name), position });
-        if !self.env.formats().has_v7() {
-            if status.has_unsaved_sleep || status.gate.is_some() {
-                machines.note_guest_lost(&name, "no guest is set aside before format 7");
-            }
-            self.stop_answering(Next::Nothing).await;
-            return self.enter(Phase::Unowned);
-        }
 
         self.ownership.is_over.store(true, SeqCst);
         self.log_writer.abandon();

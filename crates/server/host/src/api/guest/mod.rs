@@ -58,10 +58,8 @@ impl GuestCall {
             return Err(bad("user must be an account's name"));
         }
         let (node, target) = (&self.visit.call.node, self.visit.call.target());
-        // An owner of format 6 does not check the epoch.
-        let is_checked_later = target.if_epoch.is_none() || self.visit.env.formats().has_v7();
         // A wrong machine or epoch is told of first, and wakes nothing.
-        if !(is_checked_later && node.shows_linux_machine(target))
+        if !node.shows_linux_machine(target)
             && node.machine(target).await?.settings.needs() == Drivers::NONE
         {
             let why = format!("{} is a probe, which has no commands or files", target.name);
