@@ -15,6 +15,7 @@ pub mod first_boot;
 mod hosts;
 mod modules;
 mod oom;
+pub mod overwriting;
 mod parking;
 pub mod programs;
 pub mod protocol;

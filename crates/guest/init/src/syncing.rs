@@ -109,6 +109,7 @@ fn sync_once_frozen() {
     while is_running() && began.elapsed() < FREEZE_TIMEOUT {
         std::thread::sleep(FREEZE_CHECK_INTERVAL);
     }
+    crate::overwriting::await_all();
     // A sync of every filesystem would wait for ever for one that a frozen command serves.
     sync_only(&["/", volume::MOUNT_POINT]);
 }
