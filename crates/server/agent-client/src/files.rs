@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use http::{Response, request};
+use http::{HeaderMap, Response, request};
 use hyper::body::Incoming;
 use roost_agent::protocol::filesystem::{
     At, Entry, Found, Listing, Transfer, lets_anybody_plant, names_directory,
@@ -43,7 +43,15 @@ impl Agent {
 
     /// Removes a file, or a directory and all that it holds. What is not there is no error.
     pub async fn remove(&self, path: &str) -> anyhow::Result<()> {
-        self.on_path("Remove", path).await.map(drop)
+        self.remove_with(path, HeaderMap::new()).await
+    }
+
+    /// The same, with more `headers` for the agent.
+    pub async fn remove_with(&self, path: &str, headers: HeaderMap) -> anyhow::Result<()> {
+        let mut request = self.post("/filesystem.Filesystem/Remove", "application/json");
+        request.headers_mut().into_iter().for_each(|own| own.extend(headers.clone()));
+        let at = json_of(&At { path: path.into(), ..At::default() });
+        whole(self.client.send(request, at).await?.into_body(), MAX_MESSAGE_BYTES).await.map(drop)
     }
 
     /// Like [`Self::upload`], but a relative path starts where it does for a reader that names no user, and a

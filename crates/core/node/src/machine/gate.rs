@@ -434,6 +434,11 @@ impl Permit {
         self.claim.epoch
     }
 
+    /// Which machine of its name answers.
+    pub fn life(&self) -> roost_types::Life {
+        self.gate.ownership.life
+    }
+
     /// The machine's profile as of its last commit, unless the machine has left.
     pub fn profile(&self) -> Option<Arc<Profile>> {
         Some(self.gate.ownership.record.lock().as_ref()?.machine()?.profile.clone())

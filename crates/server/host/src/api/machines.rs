@@ -475,7 +475,7 @@ pub async fn create(
     params(Named, IfEpoch),
     responses((status = 200, description = "From its owner, if that can be reached. A request with an epoch in the header `Roost-Moved-From` gets `Roost-Moved-To`", body = Machine,
         headers(("Roost-Suspended" = bool, description = "Whether a client has suspended it, or is stopping it. An idle sleep is no suspend. Absent if that is not known."),
-            ("Roost-Life" = String, description = "The same for as long as this machine exists, and different for a later one of its name. Absent if that is not known."),
+            ("Roost-Life" = String, description = "The same for as long as this machine exists, and different for a later one of its name. It is a hexadecimal number, whose low 32 bits are the machine's first epoch. Absent if that is not known."),
             ("Roost-Moved-To" = u64, description = "Only if the request has an epoch in the header `Roost-Moved-From`: the latest epoch that it has reached from there by moves alone, which lose nothing.")))))]
 pub async fn show(
     State(api): State<Arc<Api>>,

@@ -15,7 +15,7 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use roost_agent::protocol::{
-    BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER,
+    BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER, LIFE_HEADER,
 };
 use roost_listener::guessing::{WatchedClient, is_for_output};
 use roost_node::{MachineInfo, MachineState, Node, Permit, Target, Transition};
@@ -317,7 +317,11 @@ pub async fn with_environment(
     environment.extend(permit.guest().prepare_for_command().await.iter().copied());
     environment.extend(own.iter().map(|(name, value)| (&**name, &**value)));
     let json = serde_json::to_vec(&environment).expect("it is plain data");
-    Ok(with_header(&request.bytes, ENVIRONMENT_HEADER, &BASE64.encode(json)))
+    let head = with_header(&request.bytes, ENVIRONMENT_HEADER, &BASE64.encode(json));
+    Ok(match request.bytes.starts_with(b"POST /process.Process/StartOnce ") {
+        true => with_header(&head, LIFE_HEADER, &permit.life().0.0.to_string()),
+        false => head,
+    })
 }
 
 /// The head of a call for a command's output, with the offer to confirm what is passed on of that.
