@@ -11,6 +11,7 @@
 //! | [`ssh`] | serves SSH and SFTP, in a process for each connection |
 //! | `usage` | measures the guest's processors, memory and root disk |
 //! | `messages` | reads a call's message, and decodes input as it comes |
+//! | `remembered` | keeps what stops a call from taking effect twice |
 //! | `spool` | keeps data in memory while there is room, and on the root disk otherwise |
 //! | `connection`, `window` | limit how much of each connection's data is in the guest |
 //! | `guessing` | guesses what E2B's SDKs have read of a command's output; it is frozen |
@@ -28,6 +29,7 @@ mod files;
 mod guessing;
 mod messages;
 pub mod protocol;
+mod remembered;
 mod server;
 mod spool;
 pub mod ssh;
@@ -54,6 +56,7 @@ pub fn run() -> std::io::Result<std::convert::Infallible> {
     }
     // Without this, commands that fill the memory would push the agent's code out of it.
     roost_init::keep_code_resident()?;
+    files::overwrites::hold_back_the_guests_end();
     // Init owns the port, so that it stays taken while there is no agent.
     let listener = std::net::TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     listener.set_nonblocking(true)?;

@@ -29,17 +29,18 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::commands::Commands;
 use crate::connection::{Connection, Socket};
+use crate::files::attempts::{self, Ticket};
 use crate::files::copies::Copies;
 use crate::files::transfer::Access;
 use crate::files::watch::{self, Watchers};
 use crate::files::{self, transfer};
 use crate::guessing::Reports;
 use crate::messages::{Messages, malformed};
-use crate::protocol::filesystem::{PLACE_HEADER, Transfer, Watched, exactly};
-use crate::protocol::process::{Event, EventMessage, Select, SendInput, StreamInput};
+use crate::protocol::filesystem::{ATTEMPT_HEADER, PLACE_HEADER, Transfer, Watched, exactly};
+use crate::protocol::process::{Event, EventMessage, Select, SendInput, Start, StreamInput};
 use crate::protocol::{
-    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, RpcError, STREAM_TYPE, envelope,
-    last_envelope, parse,
+    BASE64, Code, ENVIRONMENT_HEADER, Empty, Envelopes, FORGET_PATH, LIFE_HEADER, RpcError,
+    STREAM_TYPE, envelope, last_envelope, parse,
 };
 use crate::spool::Room;
 use crate::ssh;
@@ -182,6 +183,10 @@ impl Agent {
                 let calling = Box::pin(self.on_filesystem(call, headers, body, window));
                 self.copies.in_turn(place, calling).await
             }
+            (&Method::POST, _) if head.uri.path() == FORGET_PATH => {
+                self.commands.forget();
+                Ok(with_status(204, Answer::default()))
+            }
             _ => Err(no_call(head.uri.path())),
         }
     }
@@ -197,7 +202,10 @@ impl Agent {
         let idle = || EventMessage { event: Event::Keepalive(Empty {}) };
         Ok(match call {
             "Start" | "StartOnce" => {
-                let start = self.only(body).await?;
+                let mut start: Start = self.only(body).await?;
+                if let Some(once) = &mut start.once {
+                    once.life = text(headers, LIFE_HEADER).and_then(|it| it.parse().ok());
+                }
                 let (user, environment) = (user(headers)?, environment(headers));
                 let starting =
                     commands.start_once(start, &user, &environment, connection, deadline(headers));
@@ -269,7 +277,11 @@ impl Agent {
                 window.piece_bytes(listing.length());
                 in_pieces(JSON_TYPE, listing.length(), listing.into_pieces())
             }
-            "Remove" => self.on_disk(files::remove, user, body).await?,
+            "Remove" => {
+                let (at, ticket) = (self.unary(body).await?, ticket(headers).await?);
+                let remove = move || attempts::unless_void(ticket, || files::remove(&user, at));
+                json(&files::in_thread_pool(remove).await?)
+            }
             "ReadBatch" => {
                 let answer = self.on_disk(files::batches::read, user, body).await?;
                 window.widen();
@@ -315,7 +327,8 @@ impl Agent {
         let (user, window) = (user_named(username.as_deref())?, window.clone());
         let path = path.as_deref().map(|path| exactly(path, &raw));
         if head.method == Method::POST {
-            let (body, access) = (body.into_data_stream(), Access { mode, keep_owner });
+            let access = Access { mode, keep_owner, ticket: ticket(&head.headers).await? };
+            let body = body.into_data_stream();
             return Ok(json(
                 &transfer::upload(&user, path, access, &head.headers, body, window).await?,
             ));
@@ -391,8 +404,16 @@ fn pieces_of(body: Incoming) -> impl Stream<Item = Result<Bytes, RpcError>> {
     body.into_data_stream().map_err(|error| Code::InvalidArgument.because(error))
 }
 
+async fn ticket(headers: &HeaderMap) -> Result<Option<Ticket>, RpcError> {
+    Ok(attempts::admit(text(headers, ATTEMPT_HEADER).map(str::parse).transpose()?).await)
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
 fn number(headers: &HeaderMap, name: &str) -> Option<u32> {
-    headers.get(name)?.to_str().ok()?.parse().ok().filter(|n| *n > 0)
+    text(headers, name)?.parse().ok().filter(|n| *n > 0)
 }
 
 fn deadline(headers: &HeaderMap) -> Option<Instant> {

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
+use roost_agent::protocol::FORGET_PATH;
 use roost_chunks::{Draft, Manifest, PageRun, PageSet, Space};
 use roost_driver::{Disk, DiskError, Gate, Guest, GuestError, Launch};
 use roost_fence::log::Writer;
@@ -20,6 +21,7 @@ use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Name, PAGE_BYTES, PAGES_PER_MIB, Settings, Shape};
 use rustix::fs::SeekFrom;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -262,9 +264,10 @@ impl Builder {
         Ok(())
     }
 
-    /// Saves `guest` whole, after a few wakes like those that its copies will have.
-    pub async fn save_guest(&mut self, mut guest: Arc<dyn Guest>) -> anyhow::Result<()> {
-        let mut devices = Bytes::new();
+    /// Saves `guest` whole, after a few wakes like those that its copies will have. This says whether its
+    /// agent has forgotten the commands that have ended, which an older one cannot.
+    pub async fn save_guest(&mut self, mut guest: Arc<dyn Guest>) -> anyhow::Result<bool> {
+        let (mut devices, mut has_forgotten) = (Bytes::new(), false);
         for wake in 0..=WARM_UP_WAKES {
             if wake > 0 {
                 // Each wake has a new name, as a machine that starts from the image will.
@@ -278,6 +281,10 @@ impl Builder {
                     .await?;
             }
             self.await_agent(&*guest).await?;
+            let forgetting = timeout(COMMAND_TIMEOUT, forget_commands(&*guest));
+            has_forgotten = self
+                .during(async { forgetting.await.context("its agent does not answer")? })
+                .await?;
             guest.hang_up();
             self.sync(&*guest).await?;
             let captured = timeout(SYNC_TIMEOUT, guest.capture());
@@ -289,7 +296,7 @@ impl Builder {
         }
         let devices = DeviceState::Inline(as_image(&devices)?);
         self.image.snapshot.resume = Some(Resume::new(devices, 0, self.image.shape));
-        self.commit(true).await
+        self.commit(true).await.map(|()| has_forgotten)
     }
 
     /// Notes beside the kernel what its guests have read so far, for later boots to read ahead.
@@ -360,6 +367,18 @@ impl Builder {
         assert_eq!(disk.space.manifest(), self.image.snapshot.disk, "the disk is its parent's");
         self.disk = disk;
     }
+}
+
+/// An image's machines may be anybody's, and are not to be told of its maker's commands. This says whether
+/// the agent knows the call.
+async fn forget_commands(guest: &dyn Guest) -> anyhow::Result<bool> {
+    let mut agent = guest.connect(Some(Settings::AGENT_PORT)).await?;
+    let request =
+        format!("POST {FORGET_PATH} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n");
+    agent.write_all(request.as_bytes()).await?;
+    let mut status = *b"HTTP/1.1 000";
+    agent.read_exact(&mut status).await?;
+    Ok(status.ends_with(b"204"))
 }
 
 async fn until_quiet(guest: &dyn Guest) {

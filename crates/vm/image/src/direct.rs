@@ -225,7 +225,7 @@ impl Direct {
             }
             drop(step);
             let _step = progress.step("Saving a snapshot");
-            builder.save_guest(guest).await
+            builder.save_guest(guest).await.map(drop)
         };
         tokio::select! {
             filled = filled => filled,

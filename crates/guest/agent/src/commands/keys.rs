@@ -1,15 +1,13 @@
 //! The idempotency keys of the commands that have been started.
 //!
-//! They are in the guest's memory, so they are forgotten exactly when the commands' effects may be. A
-//! copy in `/run` outlives an agent that is killed.
+//! A fork has its parent's keys in its memory, and may come to have its name. So a key counts only in
+//! the life of the machine that it was used on. A host of format 7 names no life: any may then be
+//! meant, so that a repeat across an upgrade does not run twice.
 
-use std::collections::HashMap;
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::num::NonZeroU64;
 
-use crate::protocol::process::{Once, REMEMBERED_KEYS};
+use crate::protocol::process::Once;
+use crate::remembered::Remembered;
 
 /// What a key has started.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,41 +16,27 @@ pub struct Started {
     pub pid: u32,
 }
 
-/// Two generations, of which the older is dropped when the newer is full.
 #[derive(Default)]
-pub struct Keys {
-    generations: [HashMap<u64, Started>; 2],
-    files: [PathBuf; 2],
-}
+pub struct Keys(Remembered<2>);
 
 impl Keys {
-    /// Those that earlier agents have left in `file`.
-    pub fn load(file: PathBuf) -> Self {
-        let files = [file.with_extension("old"), file];
-        let generations = files.each_ref().map(|file| {
-            let bytes = fs::read(file).unwrap_or_default();
-            let records = bytes.as_chunks().0.iter().map(|it| u128::from_le_bytes(*it));
-            let started = |it: u128| Started { fingerprint: (it >> 32) as u32, pid: it as u32 };
-            records.map(|it| ((it >> 64) as u64, started(it))).collect()
-        });
-        Self { generations, files }
+    pub fn load() -> Self {
+        Self(Remembered::in_run("keys"))
     }
 
-    pub fn get(&self, key: u64) -> Option<Started> {
-        self.generations.iter().find_map(|it| it.get(&key)).copied()
+    pub fn get(&self, once: Once) -> Option<Started> {
+        let [life, started] = self.0.get(once.key)?;
+        let is_own = NonZeroU64::new(life).zip(once.life).is_none_or(|(then, now)| then == now);
+        is_own.then_some(Started { fingerprint: (started >> 32) as u32, pid: started as u32 })
     }
 
-    /// If `/run` is full, only this agent remembers it.
-    pub fn insert(&mut self, Once { key, fingerprint }: Once, pid: u32) {
-        let ([older, newer], [older_file, newer_file]) = (&mut self.generations, &self.files);
-        if newer.len() >= REMEMBERED_KEYS {
-            *older = std::mem::take(newer);
-            drop(fs::rename(newer_file, older_file));
-        }
-        newer.insert(key, Started { fingerprint, pid });
-        let record = u128::from(key) << 64 | u128::from(fingerprint) << 32 | u128::from(pid);
-        let file = OpenOptions::new().create(true).append(true).mode(0o600).open(newer_file);
-        drop(file.and_then(|mut file| file.write_all(&record.to_le_bytes())));
+    pub fn insert(&mut self, Once { key, fingerprint, life }: Once, pid: u32) {
+        let started = u64::from(fingerprint) << 32 | u64::from(pid);
+        self.0.insert(key, [life.map_or(0, NonZeroU64::get), started]);
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 }
 
@@ -61,19 +45,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_latest_keys_outlive_their_agent_and_older_ones_take_no_room() {
-        let directory = tempfile::tempdir().unwrap();
-        let load = || Keys::load(directory.path().join("keys"));
-        let (mut keys, count) = (load(), 2 * REMEMBERED_KEYS as u32 + 1);
-        for pid in 0..count {
-            keys.insert(Once { key: !u64::from(pid), fingerprint: !pid }, pid);
-        }
-        for keys in [keys, load()] {
-            for pid in 0..count {
-                let is_kept = pid >= REMEMBERED_KEYS as u32;
-                let expected = is_kept.then_some(Started { fingerprint: !pid, pid });
-                assert_eq!(keys.get(!u64::from(pid)), expected);
-            }
+    fn a_key_counts_only_in_its_own_life_unless_a_host_names_none() {
+        let once = |life| Once { key: 7, fingerprint: 8, life: NonZeroU64::new(life) };
+        for (used, repeated, counts) in [(1, 1, true), (1, 2, false), (0, 2, true), (1, 0, true)] {
+            let mut keys = Keys::default();
+            keys.insert(once(used), 9);
+            let first = counts.then_some(Started { fingerprint: 8, pid: 9 });
+            assert_eq!(keys.get(once(repeated)), first, "used in {used}, repeated in {repeated}");
         }
     }
 }

@@ -91,8 +91,13 @@ struct Command {
 impl Commands {
     /// Their output is kept in `room`.
     pub fn new(room: Room) -> Self {
-        let keys = Keys::load(std::path::Path::new(AGENT_AWAKE_LOCK).with_file_name("keys"));
-        Self { known: Mutex::default(), keys: keys.into(), room }
+        Self { known: Mutex::default(), keys: Keys::load().into(), room }
+    }
+
+    /// Drops every key, and every command that has exited.
+    pub fn forget(&self) {
+        self.keys.lock().clear();
+        self.known.lock().retain(|command| !command.exited.is_cancelled());
     }
 
     /// Gives the events of a new command, or of the one that an earlier call with its key has started.
@@ -105,7 +110,7 @@ impl Commands {
         deadline: Option<Instant>,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         // Nothing is awaited between this and the start, so calls that race start one command.
-        let first = start.once.and_then(|once| Some((once, self.keys.lock().get(once.key)?)));
+        let first = start.once.and_then(|once| Some((once, self.keys.lock().get(once)?)));
         let Some((once, first)) = first else {
             return self.start(start, user, environment, connection, deadline).map(Either::Left);
         };

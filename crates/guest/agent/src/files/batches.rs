@@ -13,7 +13,7 @@ use roost_types::Pairs;
 use super::links::follow;
 use super::staging::TEMPORARY_PREFIX;
 use super::transfer::{describe, open_to_read, set_owner_and_mode, stage};
-use super::{at, make_directories, set_directory_mode};
+use super::{at, check_not_in_missing_volume, make_directories, set_directory_mode};
 use crate::protocol::filesystem::{Batch, Contents, Item, Paths};
 use crate::protocol::{Blob, Code, Empty, RpcError};
 use crate::tuning::FEW_NAMES;
@@ -28,6 +28,7 @@ pub fn write(user: &User, Batch { items }: Batch) -> Result<Empty, RpcError> {
         let parent = path.parent().unwrap_or(&path);
         if last_parent.as_deref() != Some(parent) {
             make_directories(user, parent)?;
+            check_not_in_missing_volume(&path)?;
             let directory = File::open(follow(user, parent)).map_err(at(parent))?;
             disks.insert(directory.metadata().map_err(at(parent))?.dev(), directory);
             last_parent = Some(parent.to_owned());

@@ -1,13 +1,16 @@
 //! Files. As in E2B, a user decides where relative paths start and who owns what is made, and not
 //! what is allowed: whoever may call the agent may call it as root.
 
+pub mod attempts;
 pub mod batches;
 pub mod copies;
 pub mod entry;
 mod form;
 pub mod links;
-mod overwrites;
+mod mounts;
+pub mod overwrites;
 mod packed;
+mod removal;
 pub mod staging;
 #[cfg(test)]
 mod tests;
@@ -26,9 +29,11 @@ use tokio::sync::Semaphore;
 
 use self::entry::describe;
 use self::links::follow;
+use self::mounts::check_not_in_missing_volume;
 use self::packed::Packed;
+pub use self::removal::remove;
 use crate::protocol::filesystem::{At, Entry, Found, Kind, Move, exactly, names_directory};
-use crate::protocol::{Code, Empty, RpcError};
+use crate::protocol::{Code, RpcError};
 use crate::spool::Room;
 use crate::tuning::{FEW_NAMES, MAX_FILE_THREADS, MAX_LISTED};
 use roost_init::accounts::{Accounts, User};
@@ -85,6 +90,7 @@ fn make_directories(user: &User, path: &Path) -> Result<(), RpcError> {
     let missing: Vec<_> =
         path.ancestors().take_while(|path| !follow(user, path).is_dir()).collect();
     for path in missing.into_iter().rev() {
+        check_not_in_missing_volume(path)?;
         match fs::create_dir(path) {
             Ok(()) => std::os::unix::fs::chown(path, Some(user.uid), Some(user.gid)),
             Err(_) if path.is_dir() => Ok(()),
@@ -114,24 +120,9 @@ pub fn rename(user: &User, Move { source, destination }: Move) -> Result<Found, 
         false => place_for_file(user, destination.as_ref())?,
     };
     make_directories(user, destination.parent().unwrap_or(&destination))?;
+    check_not_in_missing_volume(&destination)?;
     fs::rename(&source, &destination).map_err(at(&destination))?;
     found(user, &destination)
-}
-
-/// Removes a file, or a directory and all that it holds. What is not there is no error.
-pub fn remove(user: &User, At { path, raw, .. }: At) -> Result<Empty, RpcError> {
-    // An empty path would mean the user's home, and is far more likely to be a slip.
-    if path.is_empty() {
-        return Err(Code::InvalidArgument.because("the path to remove is empty"));
-    }
-    let path = user.resolve(exactly(&path, &raw));
-    match path.symlink_metadata() {
-        Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(&path),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        _ => fs::remove_file(&path),
-    }
-    .map_err(at(&path))?;
-    Ok(Empty {})
 }
 
 /// Gives a [`crate::protocol::filesystem::Listing`] in JSON.

@@ -6,13 +6,21 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 
 /// The files that are being transferred, by device and inode.
 static FILES: Mutex<BTreeMap<(u64, u64), Weak<Overwrites>>> = Mutex::new(BTreeMap::new());
+
+/// The command line overwrites files with this code too, and must take none of a guest's locks.
+static IS_AGENT: AtomicBool = AtomicBool::new(false);
+
+/// From now on an unforced reboot or delete waits for each overwrite that has begun.
+pub fn hold_back_the_guests_end() {
+    IS_AGENT.store(true, SeqCst);
+}
 
 /// The overwrites of one file.
 #[derive(Default)]
@@ -33,10 +41,11 @@ impl Overwrites {
     }
 
     /// Waits until none is under way. No other begins until the guard is dropped.
-    pub fn begin(&self) -> MutexGuard<'_, ()> {
+    pub fn begin(&self) -> io::Result<impl Sized> {
         let turn = self.turn.lock();
+        let end = IS_AGENT.load(SeqCst).then(roost_init::overwriting::begin).transpose()?;
         self.begun.fetch_add(1, SeqCst);
-        turn
+        Ok((turn, end))
     }
 
     /// Waits until none is under way, and holds the next back until the guard is dropped.

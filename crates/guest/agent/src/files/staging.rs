@@ -115,7 +115,7 @@ impl Staged {
             match self.take_name() {
                 // The target is a mount point.
                 Err(error) if error.kind() == ErrorKind::ResourceBusy => {}
-                taken => return taken.and_then(|()| self.announce(sync)),
+                taken => return taken.and_then(|()| self.announce(sync).map_err(midway)),
             }
         }
         self.copy_in_place(describe)
@@ -156,7 +156,7 @@ impl Staged {
         };
         let length = self.file.metadata()?.len();
         let overwrites = Overwrites::of(&old)?;
-        let turn = overwrites.begin();
+        let turn = overwrites.begin()?;
         // If there is no room, that must show before the first byte is overwritten.
         if let Err(full @ (Errno::NOSPC | Errno::DQUOT)) =
             fallocate(&old, FallocateFlags::KEEP_SIZE, 0, length)
@@ -167,15 +167,23 @@ impl Staged {
         }
         describe(&old)?;
         self.file.rewind()?;
-        io::copy(&mut self.file, &mut old)?;
-        old.set_len(length)?;
+        match io::copy(&mut self.file, &mut old) {
+            // A file in /proc or /sys refuses a value that it does not take.
+            Err(error) if old.stream_position().is_ok_and(|it| it == 0) => return Err(error),
+            copied => copied.and_then(|_| old.set_len(length)).map_err(midway)?,
+        }
         drop(turn);
         match old.sync_all() {
             // Such filesystems as /proc have nothing to sync, and the write has taken effect.
             Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => Ok(()),
-            synced => synced,
+            synced => synced.map_err(midway),
         }
     }
+}
+
+/// The error of a file that has begun to change. Its own kind might pass for a refusal.
+fn midway(error: io::Error) -> io::Error {
+    io::Error::other(format!("it may have been changed: {error}"))
 }
 
 fn path_of(file: &File) -> PathBuf {

@@ -16,11 +16,14 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 use rustix::io::Errno;
 use tokio::time::timeout;
 
+use super::attempts::{Ticket, unless_void};
 use super::entry::{name_of, set_metadata};
 use super::links::follow;
 use super::overwrites::Overwrites;
 use super::staging::{Staged, follow_links};
-use super::{at, form, in_thread_pool, make_directories, place_for_file};
+use super::{
+    at, check_not_in_missing_volume, form, in_thread_pool, make_directories, place_for_file,
+};
 use crate::messages::cannot_keep;
 use crate::protocol::filesystem::{Written, lets_anybody_plant};
 use crate::protocol::{Code, RpcError};
@@ -119,11 +122,12 @@ pub async fn download(
     Ok((length, first.into_pieces(offset, window).chain(rest)))
 }
 
-/// Who may use a file that is uploaded. The fields are those of the query.
+/// Who may use a file that is uploaded, as the query says, and whether it may still be written.
 #[derive(Clone, Copy, Default)]
 pub struct Access {
     pub mode: Option<u32>,
     pub keep_owner: bool,
+    pub ticket: Option<Ticket>,
 }
 
 /// Writes the one file that `body` is, or each file of the form that it is. A file changes only once
@@ -315,6 +319,7 @@ pub(super) fn stage(user: &User, path: &Path, mode: Option<u32>) -> Result<Stage
     if let Some((directory, name)) = target.parent().zip(target.file_name()) {
         target = reach(directory).join(name);
     }
+    check_not_in_missing_volume(&target)?;
     let is_private = mode.is_some_and(|mode| mode & 0o004 == 0);
     stage_over(user, &target, old, is_private).map_err(at(path))
 }
@@ -356,7 +361,9 @@ fn may_be_planted(file: &Path, owner: u32) -> io::Result<bool> {
 impl Draft {
     fn open(upload: Upload, path: PathBuf) -> Result<Self, RpcError> {
         let path = place_for_file(&upload.user, &path)?;
-        let staged = stage(&upload.user, &path, upload.access.mode)?;
+        // This makes directories, which a later call may have removed.
+        let Access { mode, ticket, .. } = upload.access;
+        let staged = unless_void(ticket, || stage(&upload.user, &path, mode))?;
         let compressed = upload.is_gzip.then(|| staged.another_file());
         let compressed = compressed.transpose().map_err(at(&path))?;
         Ok(Self { upload, path, staged, compressed })
@@ -378,10 +385,11 @@ impl Draft {
                 _ => at(&path)(error),
             })?;
         }
-        let Access { mode, keep_owner } = upload.access;
+        let Access { mode, keep_owner, ticket } = upload.access;
         let owner = (!keep_owner || staged.is_new()).then_some(&upload.user);
         // On a volume this is what makes an answered upload an acknowledged write.
-        staged.commit(|file| describe(file, owner, mode, &upload.metadata)).map_err(at(&path))?;
+        let describe = |file: &File| describe(file, owner, mode, &upload.metadata);
+        unless_void(ticket, || staged.commit(describe).map_err(at(&path)))?;
         let (name, metadata) = (name_of(&path), upload.metadata);
         Ok(Written {
             name,

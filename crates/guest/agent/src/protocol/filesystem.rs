@@ -1,15 +1,53 @@
 //! The messages of the service `filesystem.Filesystem`, and of `/files`.
 
 use std::path::Path;
+use std::str::FromStr;
 
 use roost_types::Pairs;
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Empty};
+use super::{Blob, Code, Empty, RpcError};
 
 /// Roost's own: the header in which a copy gives its [`super::process::Place`], as a query. It
 /// counts the calls that have succeeded.
 pub const PLACE_HEADER: &str = "copy-place";
+
+/// Roost's own: the header in which an upload or a `Remove` gives its [`Attempt`].
+pub const ATTEMPT_HEADER: &str = "change-attempt";
+
+/// One try at a call that changes a file. As text it is its numbers in order, with spaces between.
+#[derive(Debug)]
+pub struct Attempt {
+    /// A number that the client has chosen at random for the call.
+    pub call: u64,
+    /// It rises with each try of that call.
+    pub number: u64,
+    /// Other calls, which the client has given up.
+    pub abandoned: Vec<u64>,
+}
+
+impl Attempt {
+    /// The most abandoned calls that one may name.
+    pub const MAX_ABANDONED: usize = 100;
+}
+
+impl FromStr for Attempt {
+    type Err = RpcError;
+
+    fn from_str(text: &str) -> Result<Self, RpcError> {
+        let numbers: Result<Vec<u64>, _> = text.split(' ').map(str::parse).collect();
+        match numbers.as_deref() {
+            Ok(&[call, number, ref abandoned @ ..]) if abandoned.len() <= Self::MAX_ABANDONED => {
+                Ok(Self { call, number, abandoned: abandoned.into() })
+            }
+            _ => {
+                let most = 2 + Self::MAX_ABANDONED;
+                let why = format!("an attempt is 2 to {most} numbers, with spaces between");
+                Err(Code::InvalidArgument.because(why))
+            }
+        }
+    }
+}
 
 /// A path as text, and its bytes too if text cannot hold them.
 pub fn spell(path: &Path) -> (String, Option<Blob>) {

@@ -26,6 +26,10 @@ pub use crate::tuning::DELIVERY_TIME;
 pub const STREAM_TYPE: &str = "application/connect+json";
 /// The header in which the host gives a machine's environment: JSON, in base64.
 pub const ENVIRONMENT_HEADER: &str = "roost-environment";
+/// The header in which a machine's owner gives the machine's life, as a number, with each command.
+pub const LIFE_HEADER: &str = "roost-life";
+/// The call that has the agent forget its keys and its ended commands, before its guest becomes an image.
+pub const FORGET_PATH: &str = "/forget";
 /// A host sends this byte during a command's stream if that may not be reaching its client. No
 /// request begins with it.
 pub const DOUBT: u8 = 0;
@@ -91,7 +95,7 @@ pub enum Code {
     Unavailable,
     /// Output or events were dropped before they were read.
     DataLoss,
-    /// Anything else.
+    /// Anything else. A change of files that fails midway has this code, so it is no refusal.
     Internal,
 }
 
@@ -134,7 +138,9 @@ impl RpcError {
             }
             (InvalidInput | InvalidFilename | IsADirectory | NotADirectory | FileTooLarge, _)
             | (_, Some(Errno::LOOP)) => Code::InvalidArgument,
-            (BrokenPipe | DirectoryNotEmpty | CrossesDevices, _) => Code::FailedPrecondition,
+            (BrokenPipe | DirectoryNotEmpty | CrossesDevices | ResourceBusy, _) => {
+                Code::FailedPrecondition
+            }
             _ => Code::Internal,
         };
         code.because(format!("{what}: {error}"))

@@ -1,5 +1,6 @@
 //! The messages of the service `process.Process`.
 
+use std::num::NonZeroU64;
 use std::ops::Not;
 
 use roost_types::Pairs;
@@ -102,6 +103,9 @@ pub struct Once {
     pub key: u64,
     /// A hash of what it has asked for, which must be the same in a repeat.
     pub fingerprint: u32,
+    /// The machine's life, which the agent takes from [`super::LIFE_HEADER`].
+    #[serde(skip)]
+    pub life: Option<NonZeroU64>,
 }
 
 /// How a client takes a command's output.

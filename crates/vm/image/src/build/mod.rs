@@ -185,7 +185,12 @@ impl Build {
             builder.during(launch.run(&agent)).await?;
         }
         self.log.say("Saving a snapshot");
-        builder.save_guest(guest).await?;
+        if !builder.save_guest(guest).await? {
+            self.log.say(
+                "The machine has an older agent, so the image shows its last commands, with their \
+                 variables and output; reboot the machine and commit it again to leave them out",
+            );
+        }
         builder.finish().await
     }
 

@@ -24,6 +24,7 @@ mod internet;
 mod interruptions;
 mod isolation;
 mod kvm;
+mod late_and_refused;
 mod limits;
 mod long_polls;
 mod operating;

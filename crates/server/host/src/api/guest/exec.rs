@@ -140,9 +140,9 @@ pub async fn run(
     InQuery(reader): InQuery<Reader>,
     Input(new): Input<NewCommand, MAX_EXEC_BYTES>,
 ) -> Reply<Response> {
-    // A fork has its parent's keys in its memory.
+    // A fork has its parent's keys in its memory, and an older agent knows nothing of lives.
     let key = key.map(|key| hash_of(&(call.visit.call.target().name, key)));
-    let once = key.map(|key| Once { key, fingerprint: hash_of(&new) as u32 });
+    let once = key.map(|key| Once { key, fingerprint: hash_of(&new) as u32, life: None });
     let (user, detach, encoding) = (new.user.clone(), new.detach, new.encoding.unwrap_or_default());
     let start = new.into_start(once)?;
     let command = reader.of(Command::new(call.agent(user).await?, key));

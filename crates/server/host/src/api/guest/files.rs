@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
+use axum::extract::FromRequestParts;
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
-use http::StatusCode;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, StreamBody};
 use roost_agent::protocol::Code as AgentCode;
-use roost_agent::protocol::filesystem::{Entry, Kind};
+use roost_agent::protocol::filesystem::{ATTEMPT_HEADER, Attempt, Entry, Kind};
 use roost_agent_client::{code_of, success};
 use roost_listener::Pings;
 use roost_types::Code;
@@ -21,7 +22,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{GuestCall, InQuery};
 use crate::api::CallRoom;
-use crate::api::extract::{IfEpoch, Named, Reply, bad};
+use crate::api::extract::{IfEpoch, Named, Refused, Reply, bad};
 use crate::body::{BoxError, boxed};
 use crate::error::ErrorBody;
 
@@ -45,6 +46,29 @@ pub struct WithMode {
     /// Its permissions in octal, such as 755. By default a file keeps its own, and a new one has 644.
     #[param(pattern = "^0?[0-7]{3}$")]
     mode: Option<String>,
+}
+
+/// The header that keeps a late try from undoing a later call. It holds what the agent is to be sent.
+#[derive(IntoParams)]
+#[into_params(names("Roost-Attempt"), parameter_in = Header)]
+pub struct WithAttempt(
+    /// Numbers with spaces between: a random one for this call, one that rises with each of its tries, and
+    /// those of up to 100 other calls that the client has given up. The machine then refuses the earlier tries
+    /// and those calls, should they still arrive. Send `Roost-If-Epoch` too, since a reboot forgets them.
+    #[param(value_type = Option<String>, nullable = false, pattern = "^[0-9]{1,19}( [0-9]{1,19}){1,101}$")]
+    HeaderMap,
+);
+
+impl<S: Send + Sync> FromRequestParts<S> for WithAttempt {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut http::request::Parts, _: &S) -> Reply<Self> {
+        let check = |value: &HeaderValue| match String::from_utf8_lossy(value.as_bytes()).parse() {
+            Ok(Attempt { .. }) => Ok((HeaderName::from_static(ATTEMPT_HEADER), value.clone())),
+            Err(error) => Err(bad(format!("Roost-Attempt: {error}"))),
+        };
+        parts.headers.get("roost-attempt").into_iter().map(check).collect::<Reply<_>>().map(Self)
+    }
 }
 
 /// A file's bytes.
@@ -156,15 +180,16 @@ pub async fn read(
 /// The file changes only once all of it has arrived. One that is there keeps its owner, unless any account
 /// could have made it.
 #[utoipa::path(put, path = "/v1/machines/{name}/files", operation_id = "write_file", tag = "files",
-    params(Named, AtPath, WithMode, IfEpoch),
+    params(Named, AtPath, WithMode, IfEpoch, WithAttempt),
     request_body(content = FileBytes, content_type = "application/octet-stream"),
     responses(
         (status = 204, description = "It is written. On a volume it is durable too"),
-        (status = 422, description = "The path is a directory's, or the disk is full, or the machine is a probe", body = ErrorBody)))]
+        (status = 422, description = "The path is a directory's, or is under `/volume` in a machine that has no volume. Or the disk is full, or the try has been overtaken, or the machine is a probe", body = ErrorBody)))]
 pub async fn write(
     call: GuestCall,
     InQuery(AtPath { path, user }): InQuery<AtPath>,
     InQuery(WithMode { mode }): InQuery<WithMode>,
+    WithAttempt(attempt): WithAttempt,
     request: axum::extract::Request,
 ) -> Reply<Response> {
     if request.headers().contains_key(http::header::CONTENT_RANGE) {
@@ -179,7 +204,9 @@ pub async fn write(
         if let Some(encoding) = head.headers.get(http::header::CONTENT_ENCODING) {
             request = request.header(http::header::CONTENT_ENCODING, encoding);
         }
-        success(call.visit.send_once(request.body(confirmed(&call, body))?).await?).await
+        let mut request = request.body(confirmed(&call, body))?;
+        request.headers_mut().extend(attempt);
+        success(call.visit.send_once(request).await?).await
     };
     // The rest is read, so that the connection to the guest can be used again.
     let answer = call.attend(writing).await?;
@@ -208,13 +235,14 @@ fn confirmed(call: &GuestCall, body: Body) -> crate::body::Body {
 
 /// Delete a file, or a directory and all that it holds
 #[utoipa::path(delete, path = "/v1/machines/{name}/files", operation_id = "delete_file", tag = "files",
-    params(Named, AtPath, IfEpoch),
+    params(Named, AtPath, IfEpoch, WithAttempt),
     responses(
         (status = 204, description = "It is gone, or was not there"),
-        (status = 422, description = "The path is `/`, `~` or `.`, or ends in `..`, or the machine is a probe", body = ErrorBody)))]
+        (status = 422, description = "Nothing was deleted. The path is `/`, `~` or `.`, or ends in `..`, or is or holds a mount point such as `/volume`. Or the try has been overtaken, or the machine is a probe", body = ErrorBody)))]
 pub async fn delete(
     call: GuestCall,
     InQuery(AtPath { path, user }): InQuery<AtPath>,
+    WithAttempt(attempt): WithAttempt,
 ) -> Reply<Response> {
     // Such a path is what is left of `$DIRECTORY/` when a variable was never set.
     if Path::new(&path).file_name().is_none() || Path::new(&path) == "~" {
@@ -222,6 +250,6 @@ pub async fn delete(
             .because("path must end in the name of what to delete")
             .into());
     }
-    call.attend(call.agent(user).await?.remove(&path)).await?;
+    call.attend(call.agent(user).await?.remove_with(&path, attempt)).await?;
     Ok(call.answer(StatusCode::NO_CONTENT))
 }
