@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import json
+import multiprocessing
 import os
+import queue
 import random
 import signal
 import socket
@@ -14,6 +16,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from roost import AsyncRoost, NotFound, Output, Roost, RoostError, Suspended, WentBack
+from roost._sync.machine import _command
 
 HOSTS = json.loads(os.environ["HOSTS"])
 
@@ -46,6 +49,41 @@ def lossy_proxy(limits):
 
     threading.Thread(target=serve, daemon=True).start()
     return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+class HoldingProxy:
+    """It keeps a request that begins with `method` to itself, answers 504, and passes the request on at `release`."""
+
+    def __init__(self):
+        self.method, self.held, listener = None, queue.Queue(), socket.create_server(("127.0.0.1", 0))
+        host, port = next(iter(HOSTS.values()))["address"].rsplit(":", 1)
+        self.url, self.host = f"http://127.0.0.1:{listener.getsockname()[1]}", (host, int(port))
+
+        def carry(source, sink):
+            with contextlib.suppress(OSError):
+                while data := source.recv(1 << 16):
+                    if self.method and data.startswith(self.method):
+                        self.method = None
+                        while data.startswith(b"PUT") and data.endswith(b"\r\n\r\n"):
+                            data += source.recv(1 << 16)
+                        self.held.put(data)
+                        source.sendall(b"HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\n\r\n")
+                    else:
+                        sink.sendall(data)
+
+        def serve():
+            while True:
+                client, server = listener.accept()[0], socket.create_connection(self.host)
+                for way in (client, server), (server, client):
+                    threading.Thread(target=carry, args=way, daemon=True).start()
+
+        threading.Thread(target=serve, daemon=True).start()
+
+    def release(self):
+        """The status of the answer."""
+        with socket.create_connection(self.host) as server:
+            server.sendall(self.held.get())
+            return int(server.makefile("rb").readline().split()[1])
 
 
 class Fleet(unittest.TestCase):
@@ -162,6 +200,113 @@ class Faults(Fleet):
             self.during("", lambda: os.kill(HOSTS[machine.status()["host"]]["pid"], signal.SIGKILL))
         self.assertTrue(went_back.exception.in_doubt)
         self.assertEqual([it.exec(["true"]).exit_code for it in (machine, unused)], [0, 0])
+
+
+class Histories(Fleet):
+    def test_a_try_that_a_proxy_has_held_does_not_undo_a_later_call(self):
+        proxy = HoldingProxy()
+        self.machine.exec(["true"])
+        patient, hasty = (Roost(proxy.url, retry_s=it).machine(self.machine.name) for it in (120, 0))
+        proxy.method = b"PUT"
+        patient.write("a/f", "first")
+        patient.write("a/f", "second")
+        self.assertEqual((proxy.release(), patient.read("a/f")), (422, b"second"))
+        proxy.method = b"DELETE"
+        self.assertRaises(RoostError, hasty.remove, "a")
+        hasty.write("a/f", "third")
+        self.assertEqual((proxy.release(), patient.read("a/f")), (422, b"third"))
+
+    def test_a_try_that_is_given_up_is_reset_and_one_that_makes_progress_is_not_given_up(self):
+        async def send(listener, silence_s, content):
+            async with AsyncRoost(f"http://127.0.0.1:{listener.getsockname()[1]}") as roost:
+                await roost._hosts.send_once("PUT", "/", silence_s=silence_s, content=content)
+
+        with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 14)
+            self.assertRaises(RoostError, asyncio.run, send(listener, 2, bytes(1 << 20)))
+            with listener.accept()[0] as client, self.assertRaises(ConnectionResetError):
+                while client.recv(1 << 16):
+                    pass
+            sending = pool.submit(asyncio.run, send(listener, 5, bytes(1 << 20) + b"end"))
+            with listener.accept()[0] as client, client.makefile("rb") as body:
+                for _ in range(64):
+                    time.sleep(0.1)
+                    self.assertEqual(len(body.read(1 << 14)), 1 << 14)
+                while body.read(1) != b"d":
+                    pass
+                client.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+                sending.result()
+
+    def test_an_object_never_reaches_a_later_machine_of_its_name(self):
+        made = self.roost.create(name="ada", image="probe", labels={"is": "ada"})
+        [listed], found = self.roost.machines({"is": "ada"}), self.roost.machine("ada")
+        listed.suspend()
+        made.delete()
+        later = self.roost.create(name="ada", image="probe")
+        for old in made, listed, found:
+            for call in old.status, old.reboot, old.checkpoint, old.fork, lambda old=old: old.update(pause=True):
+                self.assertRaises(NotFound, call)
+            old.delete()
+        self.assertEqual((later.status()["epoch"], later.status()["pause"]), (later.info["epoch"], False))
+        later.delete()
+
+    def test_only_a_loss_that_the_object_did_not_ask_for_is_raised_and_only_once(self):
+        machine = self.machine
+        server = machine.start(["sh", "-c", "echo up; sleep 999"])
+        self.assertEqual(next(server.output()).data, b"up\n")
+        checkpoint = machine.checkpoint()
+        machine.restore(checkpoint)
+        server.kill()
+        self.assertRaises(WentBack, server.wait)
+        self.assertEqual((server.wait().stdout, server.wait().exit_code), ("up\n", 137))
+        self.roost.machine(machine.name).restore(checkpoint)
+        machine.update(labels={"a": "b"})
+        self.assertRaises(WentBack, machine.reboot)
+        machine.reboot()
+
+    def test_a_command_that_has_begun_is_in_doubt_whatever_fails_later(self):
+        self.machine.exec(["true"])
+        limits = []
+        with Roost(lossy_proxy(limits), retry_s=0) as roost:
+            status = self.machine.status()
+            limits += [5000, *[0] * 9]
+            with self.assertRaises(RoostError) as failure:
+                type(self.machine)(roost._hosts, status).exec(["seq", "99999"])
+        self.assertTrue(failure.exception.in_doubt)
+
+    def test_a_forked_worker_has_connections_of_its_own(self):
+        def port():
+            return self.roost._hosts.send("GET", "/healthz").extensions["network_stream"].get_extra_info("client_addr")[1]
+
+        parents, forking = port(), multiprocessing.get_context("fork")
+        worker = forking.Process(target=lambda: os._exit(port() == parents))
+        worker.start()
+        worker.join()
+        self.assertEqual(worker.exitcode, 0)
+
+    def test_a_cancelled_wait_loses_no_output_and_says_that_it_has_left(self):
+        async def run():
+            async with AsyncRoost() as roost:
+                machine, began, sent = await roost.machine(self.machine.name), asyncio.Event(), []
+                process = await machine.start(["sh", "-c", "echo began; until rm go 2>&-; do sleep 0.1; done; echo on"])
+
+                async def note(request):
+                    sent.append(request.url.path.rsplit("/")[-1])
+
+                async def on_output(_):
+                    began.set()
+
+                roost._hosts.http.event_hooks["request"].append(note)
+                waiting = asyncio.create_task(process.wait(on_output=on_output))
+                await began.wait()
+                waiting.cancel()
+                await asyncio.wait([waiting])
+                self.assertEqual(sent[-1], "acknowledge")
+                await machine.write("go", "")
+                return [*await asyncio.gather(process.wait(), process.wait()), await process.wait()]
+
+        self.assertEqual([(it.stdout, it.truncated) for it in asyncio.run(run())], [("began\non\n", False)] * 3)
+        self.assertEqual(_command("", None, None, None, None, None)["timeout_s"], 0)
 
 
 if __name__ == "__main__":

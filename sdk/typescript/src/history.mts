@@ -1,49 +1,121 @@
-// Keeps a client's calls to one history of a machine.
+// Keeps an object's calls to one machine, and to one history of it.
+//
+// Every call names the epoch that it is meant for. Epochs go on rising when a name is used again, so no call reaches a later
+// machine of the name. When one is refused, the status tells whether the machine has moved, gone back or been replaced.
 
-import { RoostError, WentBack } from "./errors.mjs";
-import { type Answer, type Hosts, jsonOf, type Parts, Patience } from "./hosts.mjs";
+import { randomInt } from "node:crypto";
+
+import { NotFound, RoostError, WentBack } from "./errors.mjs";
+import { UPLOAD_BYTES } from "./exchange.mjs";
+import { type Answer, encoded, type Hosts, jsonOf, type Parts, Patience, Tries } from "./hosts.mjs";
 import type { components } from "./types.mjs";
 
 type Status = components["schemas"]["Machine"];
 
+export interface Call extends Parts {
+  /** Whether it throws `WentBack` if the machine may have lost this object's calls. By default it does. */
+  needsPast?: boolean;
+  /** It does so too if the machine may have lost anything from this epoch. */
+  since?: number;
+  /** The call's own number, and then those of abandoned calls. */
+  change?: number[];
+}
+
+// The most abandoned calls that one call may name, and that a client remembers.
+const MAX_NAMED = 100;
+const MAX_ABANDONED = 10_000;
+
 export class History {
   readonly hosts: Hosts;
   readonly name: string;
-  readonly path: string;
-  /** The latest that this client knows of. */
-  epoch: number;
-  #isUsed = false;
+  readonly #path: string;
+  readonly #firstSeen: number;
+  #epoch: number;
+  /** What was done in an earlier epoch than this may be lost. */
+  #unbrokenSince = 0;
+  /** The earliest epoch of the calls that the user counts on. An object that is unused has nothing to lose. */
+  #usedSince = Infinity;
 
   constructor(hosts: Hosts, { name, epoch }: Status) {
-    [this.hosts, this.name, this.path, this.epoch] = [hosts, name, `/v1/machines/${name}`, epoch];
+    [this.hosts, this.name, this.#path, this.#firstSeen, this.#epoch] = [hosts, name, `/v1/machines/${name}`, epoch, epoch];
   }
 
-  /** Makes a call that is safe to repeat, in `epoch` or in one to which moves alone have led from there. */
-  async send(method: string, call: string, parts: Parts = {}, epoch = this.epoch): Promise<Answer> {
-    const patience = new Patience(Math.max(this.hosts.retryS, 10));
-    for (let inDoubt = false; ; ) {
-      const headers = { ...parts.headers, "Roost-If-Epoch": String(epoch) };
+  /** The machine's status. This uses up no `WentBack`. */
+  async look(): Promise<Answer> {
+    const answer = await this.hosts.send("GET", this.#path);
+    const firstEpoch = Number.parseInt(answer.headers.get("roost-life")?.slice(-8) ?? "0", 16);
+    if (firstEpoch <= this.#firstSeen) return answer;
+    throw new NotFound(`${this.name} has been deleted, and a later machine has its name`, "not_found", 404);
+  }
+
+  /** Makes a call, which is repeatable unless it says otherwise. */
+  async send(method: string, path: string, { needsPast = true, since = this.#usedSince, change, ...rest }: Call = {}): Promise<Answer> {
+    const [tries, parts] = [new Tries(this.hosts.retryS, method, rest.isRepeatable ?? true), encoded(rest)];
+    for (const lag = new Patience(Math.max(this.hosts.retryS, 10)); ; ) {
+      const epoch = this.#epoch;
+      if (needsPast && Math.min(since, this.#usedSince) < this.#unbrokenSince) {
+        this.#usedSince = epoch;
+        throw new WentBack(`${this.name} may have gone back to saved state`, "went_back", 409, tries.inDoubt);
+      }
+      const headers: Record<string, string> = { ...parts.headers, "Roost-If-Epoch": String(epoch) };
+      if (change) headers["Roost-Attempt"] = change.toSpliced(1, 0, tries.count).join(" ");
+      const outcome = await this.hosts.sendOnce(method, this.#path + path, { ...parts, headers }).catch((it) => tries.note(it));
+      const hasFailed = outcome instanceof RoostError;
+      if (needsPast && (!hasFailed || tries.inDoubt)) [since, this.#usedSince] = [Math.min(since, epoch), Math.min(this.#usedSince, epoch)];
+      if (!hasFailed) return outcome;
       try {
-        const answer = await this.hosts.send(method, this.path + call, { ...parts, headers, isRepeatable: true });
-        this.#isUsed = true;
-        return answer;
-      } catch (error) {
-        if (!(error instanceof RoostError)) throw error;
-        error.inDoubt = inDoubt ||= error.inDoubt;
-        this.#isUsed ||= inDoubt;
-        if (error.code !== "epoch_mismatch") throw error;
-        const status = jsonOf<Status>(await this.hosts.send("GET", this.path));
-        if (status.epoch <= epoch) {
-          await patience.pauseAfter(error);
+        if (outcome.code === "epoch_mismatch") {
+          if (!(await this.#catchUp(epoch))) await lag.pauseAfter(outcome);
           continue;
         }
-        this.epoch = Math.max(this.epoch, status.epoch);
-        // Until this client has used the machine, that has nothing of its to lose.
-        if (this.#isUsed && (status.unbroken_since_epoch ?? status.epoch) > epoch) {
-          throw new WentBack(`${this.name} may have gone back to saved state`, "went_back", 409, inDoubt);
-        }
-        epoch = status.epoch;
+        await tries.pauseAfter(outcome);
+        // A refusal that comes during an upload can be lost in the reset that follows it.
+        if (outcome.status === undefined && (parts.bytes?.length ?? 0) > UPLOAD_BYTES) await this.#catchUp(epoch);
+      } catch (last) {
+        if (last instanceof RoostError) last.inDoubt = tries.inDoubt;
+        throw last;
       }
     }
+  }
+
+  /** Writes or removes a file, and has the machine refuse every try that this client has given up before. */
+  async changeFile(method: string, parts: Parts): Promise<void> {
+    const [own, { abandoned }] = [randomInt(2 ** 48 - 1), this.hosts];
+    const others = [...abandoned].flatMap(([call, name]) => (name === this.name ? [call] : [])).slice(-MAX_NAMED);
+    try {
+      await this.send(method, "/files", { ...parts, change: [own, ...others] });
+    } catch (error) {
+      if (error instanceof RoostError && error.inDoubt) abandoned.set(own, this.name);
+      if (abandoned.size > MAX_ABANDONED) abandoned.delete(abandoned.keys().next().value!);
+      throw error;
+    }
+    for (const call of others) abandoned.delete(call);
+  }
+
+  /** Restores or reboots the machine. What that drops was asked for, so it throws no `WentBack`. */
+  async beginEpoch(path: string, call: Call): Promise<Status> {
+    const status = jsonOf<Status>(await this.send("POST", path, { ...call, isRepeatable: false }));
+    this.#usedSince = status.epoch;
+    [this.#epoch, this.#unbrokenSince] = [Math.max(this.#epoch, status.epoch), Math.max(this.#unbrokenSince, status.epoch)];
+    return status;
+  }
+
+  /** It names no epoch, since its stream follows moves by itself, and its reader is known to no other command. */
+  async acknowledge(pid: number, json: components["schemas"]["Acknowledgement"], silenceMs: number): Promise<void> {
+    await this.hosts.sendOnce("POST", `${this.#path}/processes/${pid}/acknowledge`, { json, silenceMs });
+  }
+
+  /** Whether the machine is now known to be in a later epoch than `tried`. */
+  async #catchUp(tried: number): Promise<boolean> {
+    if (this.#epoch === tried) {
+      const answer = await this.look();
+      const { epoch, unbroken_since_epoch } = jsonOf<Status>(answer);
+      if (answer.headers.has("roost-life") && epoch > this.#epoch) {
+        const unbrokenSince = unbroken_since_epoch ?? epoch;
+        if (unbrokenSince > this.#epoch) this.#unbrokenSince = unbrokenSince;
+        this.#epoch = epoch;
+      }
+    }
+    return this.#epoch > tried;
   }
 }

@@ -5,6 +5,7 @@ import { env } from "node:process";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { NotFound, RoostError } from "./errors.mjs";
+import { BRIEF_MS, exchange, LONG_MS, wholeOf } from "./exchange.mjs";
 
 export interface Options {
   /** Any host's, or several hosts'. By default ROOST_URL. */
@@ -17,13 +18,13 @@ export interface Options {
 
 export interface Parts {
   json?: unknown;
-  bytes?: Uint8Array<ArrayBuffer>;
+  bytes?: Uint8Array;
   query?: Record<string, string | number | boolean | string[] | undefined>;
   headers?: Record<string, string>;
   /** Whether it may be sent again after a try that may have had effect. A GET may. */
   isRepeatable?: boolean;
-  isPatient?: boolean;
-  isBrief?: boolean;
+  /** For how long its host may be silent. By default that is brief only for a GET or a stream. */
+  silenceMs?: number;
   /** Whether the caller reads the answer's `pieces`. Otherwise they are its `body`. */
   isStream?: boolean;
 }
@@ -34,10 +35,8 @@ export interface Answer {
   pieces: AsyncGenerator<Uint8Array>;
 }
 
-// Most calls are answered in 10 s, and a stream is never silent for longer. A save or an upload may take long.
-const BRIEF_MS = 20_000;
-const LONG_MS = 300_000;
-const UNSENT = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$|CERT|^UNABLE_TO_/;
+/** The pause that a host has asked for with an error. */
+const retryAfterS = new WeakMap<RoostError, number>();
 
 export function newKey(): Record<string, string> {
   return { "Idempotency-Key": randomUUID() };
@@ -45,6 +44,12 @@ export function newKey(): Record<string, string> {
 
 export function jsonOf<T>(answer: Answer): T {
   return JSON.parse(answer.body.toString());
+}
+
+/** The same parts, with any JSON as bytes. */
+export function encoded({ json, ...parts }: Parts): Parts {
+  if (json === undefined) return parts;
+  return { ...parts, bytes: Buffer.from(JSON.stringify(json)), headers: { ...parts.headers, "Content-Type": "application/json" } };
 }
 
 /** Spaces out the tries of one call, for so many seconds from its first failure. */
@@ -58,15 +63,45 @@ export class Patience {
   }
 
   /** It throws `error` once the time is up. */
-  async pauseAfter(error: RoostError, retryAfterS = 0): Promise<void> {
+  async pauseAfter(error: RoostError): Promise<void> {
     if (this.#tries++ === 0) this.#until = performance.now() + 1000 * this.#seconds;
     if (performance.now() >= this.#until) throw error;
-    await sleep(Math.max(1000 * retryAfterS, ((1 + Math.random()) / 2) * Math.min(2000, 50 * 2 ** this.#tries)));
+    const pauseMs = ((1 + Math.random()) / 2) * Math.min(2000, 50 * 2 ** this.#tries);
+    await sleep(Math.max(1000 * (retryAfterS.get(error) ?? 0), pauseMs));
+  }
+}
+
+/** What the tries of one call have come to. */
+export class Tries {
+  count = 0;
+  inDoubt = false;
+  readonly #patience: Patience;
+  readonly #isRead: boolean;
+  readonly #isRepeatable: boolean;
+
+  constructor(seconds: number, method: string, isRepeatable: boolean) {
+    [this.#patience, this.#isRead, this.#isRepeatable] = [new Patience(seconds), method === "GET", isRepeatable];
+  }
+
+  /** Counts a try that has failed. Once one is in doubt, so is every later error. */
+  note(error: unknown): RoostError {
+    if (!(error instanceof RoostError)) throw error;
+    this.count += 1;
+    error.inDoubt = this.inDoubt = !this.#isRead && (this.inDoubt || error.inDoubt);
+    return error;
+  }
+
+  /** It throws `error` unless another try is both safe and worth making. */
+  async pauseAfter(error: RoostError): Promise<void> {
+    if (!mayPass(error) || (this.inDoubt && !this.#isRepeatable)) throw error;
+    await this.#patience.pauseAfter(error);
   }
 }
 
 export class Hosts {
   readonly retryS: number;
+  /** The writes and removals that were given up in doubt, each with its machine, which has yet to hear of that. */
+  readonly abandoned = new Map<number, string>();
   readonly #urls: string[];
   readonly #token: string;
   #current = 0;
@@ -85,68 +120,66 @@ export class Hosts {
 
   /** The first answer that is a success. */
   async send(method: string, path: string, parts: Parts = {}): Promise<Answer> {
-    const patience = new Patience(parts.isPatient === false ? 0 : this.retryS);
+    const tries = new Tries(this.retryS, method, parts.isRepeatable ?? false);
+    for (let unreached = 0; ; ) {
+      try {
+        return await this.sendOnce(method, path, parts);
+      } catch (failure) {
+        unreached += Number(failure instanceof RoostError && failure.status === undefined && !failure.inDoubt);
+        const error = tries.note(failure);
+        // A fleet that has never answered is more likely to have a wrong URL than to be restarting.
+        if (unreached >= this.#urls.length && !this.#hasAnswered) throw error;
+        await tries.pauseAfter(error);
+      }
+    }
+  }
+
+  /** One try. If its host fails it, even in the middle of a stream, the next try goes to the next host. */
+  async sendOnce(method: string, path: string, parts: Parts): Promise<Answer> {
     const pairs = Object.entries(parts.query ?? {}).flatMap(([name, value]) =>
       [value ?? []].flat().map((it): [string, string] => [name, String(it)]),
     );
     const target = pairs.length ? `${path}?${new URLSearchParams(pairs)}` : path;
-    const body = parts.json === undefined ? parts.bytes : JSON.stringify(parts.json);
-    if (method === "GET" && body !== undefined) throw new TypeError("a GET has no body");
-    const headers: Record<string, string> = { ...parts.headers, Authorization: `Bearer ${this.#token}` };
-    if (parts.json !== undefined) headers["Content-Type"] = "application/json";
-    let [inDoubt, unreached] = [false, 0];
-    for (;;) {
-      // Calls stay with one host while it serves them, since a host always shows its own writes.
-      const host = this.#current;
-      let [error, retryAfterS]: [RoostError?, number?] = [];
+    const { bytes, headers, isStream, silenceMs = isStream || method === "GET" ? BRIEF_MS : LONG_MS } = encoded(parts);
+    if (method === "GET" && bytes) throw new TypeError("a GET has no body");
+    // Calls stay with one host while it serves them, since a host always shows its own writes.
+    const host = this.#current;
+    const turnAndThrow = (error: unknown): never => {
+      if (error instanceof RoostError && mayPass(error) && this.#current === host) this.#current = (host + 1) % this.#urls.length;
+      throw error;
+    };
+    const request = { method, headers: { ...headers, Authorization: `Bearer ${this.#token}` }, body: bytes, silenceMs };
+    const { status, ...response } = await exchange(this.#urls[host], target, request).catch(turnAndThrow);
+    this.#hasAnswered = true;
+    async function* read(): AsyncGenerator<Uint8Array> {
       try {
-        const [status, answer] = await exchange(this.#urls[host] + target, { method, headers, body }, parts);
-        this.#hasAnswered = true;
-        if (status < 300) return answer;
-        [error, retryAfterS] = [errorOf(status, answer), Math.min(Number(answer.headers.get("retry-after")) || 0, 2)];
-      } catch (failure) {
-        const cause = ((failure as Error).cause ?? failure) as NodeJS.ErrnoException;
-        const isUnsent = cause.syscall === "connect" || UNSENT.test(cause.code ?? "");
-        error = new RoostError(`no answer from ${this.#urls[host]}: ${cause.message || cause.code}`, "no_answer");
-        [error.inDoubt, unreached] = [!isUnsent, unreached + Number(isUnsent)];
+        yield* response.pieces;
+      } catch (error) {
+        turnAndThrow(error);
       }
-      error.inDoubt = inDoubt = method !== "GET" && (inDoubt || error.inDoubt);
-      if (![undefined, 502, 503, 504].includes(error.status) || error.code === "damaged") throw error;
-      if (this.#current === host) this.#current = (host + 1) % this.#urls.length;
-      // A fleet that has never answered is more likely to have a wrong URL than to be restarting.
-      if ((inDoubt && !parts.isRepeatable) || (unreached >= this.#urls.length && !this.#hasAnswered)) throw error;
-      await patience.pauseAfter(error, retryAfterS);
     }
+    const pieces = read();
+    const answer = { headers: response.headers, pieces, body: isStream && status < 300 ? Buffer.alloc(0) : await wholeOf(pieces) };
+    return status < 300 ? answer : turnAndThrow(errorOf(status, answer));
   }
-}
-
-/** One try. It fails if its host is silent for too long. */
-async function exchange(url: string, request: RequestInit, { isStream, isBrief }: Parts): Promise<[number, Answer]> {
-  const abort = new AbortController();
-  const timeoutMs = isBrief || isStream || request.method === "GET" ? BRIEF_MS : LONG_MS;
-  async function inTime<T>(work: Promise<T>): Promise<T> {
-    const timer = setTimeout(() => abort.abort(new Error("it was silent for too long")), timeoutMs);
-    return work.finally(() => clearTimeout(timer));
-  }
-  const response = await inTime(fetch(url, { ...request, signal: abort.signal, redirect: "manual" }));
-  async function* read(): AsyncGenerator<Uint8Array> {
-    const reader = response.body?.getReader();
-    if (!reader) return;
-    try {
-      for (let next; !(next = await inTime(reader.read())).done; ) yield next.value;
-    } finally {
-      reader.cancel().catch(() => {});
-    }
-  }
-  const [pieces, all] = [read(), [] as Uint8Array[]];
-  if (!isStream || !response.ok) for await (const piece of pieces) all.push(piece);
-  return [response.status, { headers: response.headers, body: Buffer.concat(all), pieces }];
 }
 
 /** An answer without `Roost-Error` is a proxy's, which cannot say that nothing has happened. */
 function errorOf(status: number, answer: Answer): RoostError {
   const code = answer.headers.get("roost-error");
-  const message = code ? jsonOf<{ error: Error }>(answer).error.message : `the answer was ${status}`;
+  let message = `the answer was ${status}`;
+  try {
+    message = jsonOf<{ error: Error }>(answer).error.message;
+  } catch {
+    // A proxy's body may be anything.
+  }
   const Kind = code === "not_found" ? NotFound : RoostError;
-  return new Kind(message, code ?? "no_answer", status, code ? status === 502 : status >= 500);
+  const error = new Kind(message, code ?? "no_answer", status, code ? status === 502 : status >= 500);
+  retryAfterS.set(error, Math.min(Number(answer.headers.get("retry-after")) || 0, 2));
+  return error;
+}
+
+/** Whether another try, or another host, may do better. */
+function mayPass({ status, code }: RoostError): boolean {
+  return [undefined, 502, 503, 504].includes(status) && code !== "damaged";
 }

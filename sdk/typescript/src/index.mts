@@ -1,5 +1,6 @@
 // Machines, commands, files, checkpoints and forks on a fleet of Roost.
 
+import { BRIEF_MS } from "./exchange.mjs";
 import { Hosts, jsonOf, newKey, type Options } from "./hosts.mjs";
 import { Machine, type Schemas } from "./machine.mjs";
 
@@ -19,7 +20,7 @@ export class Roost {
   /** Makes a machine, by default of the image `base`. */
   async create(settings: Schemas["NewMachine"] = {}): Promise<Machine> {
     const parts = { json: { ...settings, image: settings.image ?? "base" }, headers: newKey() };
-    const answer = await this.#hosts.send("POST", "/v1/machines", { ...parts, isRepeatable: true, isBrief: true });
+    const answer = await this.#hosts.send("POST", "/v1/machines", { ...parts, isRepeatable: true, silenceMs: BRIEF_MS });
     return new Machine(this.#hosts, jsonOf(answer));
   }
 

@@ -1,6 +1,7 @@
 import { NotFound, RoostError } from "./errors.mjs";
+import { BRIEF_MS, LONG_MS } from "./exchange.mjs";
 import { History } from "./history.mjs";
-import { type Hosts, jsonOf, newKey, type Parts } from "./hosts.mjs";
+import { type Hosts, jsonOf, newKey } from "./hosts.mjs";
 import { Process, type Result, type WaitOptions } from "./process.mjs";
 import type { components } from "./types.mjs";
 
@@ -12,7 +13,10 @@ export type CommandOptions = Pick<Schemas["NewCommand"], "cwd" | "env" | "user" 
   stdin?: string | Uint8Array;
 };
 
-/** A machine. It follows that through moves, and throws `WentBack` once if that may have lost what it was told. */
+/**
+ * One machine, and never a later one of its name. It follows that through moves, and throws `WentBack` once if that may
+ * have lost what it was told.
+ */
 export class Machine {
   readonly name: string;
   /** How it stood when this object was made. `status` asks again. */
@@ -25,7 +29,7 @@ export class Machine {
 
   /**
    * Runs a script for bash, or a program with its arguments, once. Any exit code is a result. At `timeout_s`, which
-   * is 60 by default and may be 0 for never, it is killed with all that it has started.
+   * is 60 by default and may be 0 or null for never, it is killed with all that it has started.
    */
   async exec(command: string | string[], options: CommandOptions & WaitOptions = {}): Promise<Result> {
     const { onOutput, max_bytes, ...rest } = options;
@@ -35,8 +39,8 @@ export class Machine {
   /** Starts a command, and leaves it running. Without `keep_awake` it sleeps whenever its machine is idle. */
   async start(command: string | string[], options: CommandOptions = {}): Promise<Process> {
     const json = { ...bodyOf(command, options), detach: true };
-    const answer = await this.#history.send("POST", "/exec", { json, headers: newKey(), isBrief: true });
-    return new Process(this.#history, jsonOf<Schemas["Detached"]>(answer).pid, Number(answer.headers.get("roost-epoch")));
+    const answer = await this.#history.send("POST", "/exec", { json, headers: newKey(), silenceMs: BRIEF_MS });
+    return new Process(this.#history, jsonOf<Schemas["Detached"]>(answer).pid);
   }
 
   /** A command that was started earlier, whose output is wanted from `offset`. */
@@ -60,7 +64,7 @@ export class Machine {
   async write(path: string, data: string | Uint8Array, options: { mode?: number; user?: string } = {}): Promise<void> {
     const query = { path, user: options.user, mode: options.mode?.toString(8).padStart(3, "0") };
     const bytes = Buffer.from(data);
-    await this.#history.send("PUT", "/files", { query, bytes, isBrief: bytes.length < 1 << 20 });
+    await this.#history.changeFile("PUT", { query, bytes, silenceMs: bytes.length < 1 << 20 ? BRIEF_MS : LONG_MS });
   }
 
   /** What a directory holds, by name. */
@@ -72,7 +76,7 @@ export class Machine {
 
   /** Removes a file, or a directory and all that it holds. What is not there is no error. */
   async remove(path: string): Promise<void> {
-    await this.#history.send("DELETE", "/files", { query: { path }, isBrief: true });
+    await this.#history.changeFile("DELETE", { query: { path }, silenceMs: BRIEF_MS });
   }
 
   /** Saves its memory and its root disk, and gives the checkpoint's id. */
@@ -82,12 +86,12 @@ export class Machine {
 
   /** Takes it back to a checkpoint. */
   async restore(checkpoint: string): Promise<Schemas["Machine"]> {
-    return this.#beginEpoch("/restore", { json: { checkpoint } });
+    return this.#history.beginEpoch("/restore", { json: { checkpoint }, needsPast: false });
   }
 
   /** Ends its processes, and keeps its disks. With `force` it is like a power cut. */
   async reboot({ force = false } = {}): Promise<Schemas["Machine"]> {
-    return this.#beginEpoch("/reboot", { query: { force } });
+    return this.#history.beginEpoch("/reboot", { query: { force } });
   }
 
   /** A new machine with its memory and root disk, as they are now or at `checkpoint`. */
@@ -114,52 +118,33 @@ export class Machine {
 
   /** How it stands. This does not wake it. */
   async status(): Promise<Schemas["Machine"]> {
-    return this.#call("GET", "");
+    return jsonOf(await this.#history.look());
   }
 
   /** Changes its settings. */
   async update(settings: Schemas["MachineUpdate"]): Promise<Schemas["Machine"]> {
-    return this.#call("PATCH", "", { json: settings });
+    return jsonOf(await this.#history.send("PATCH", "", { json: settings, isRepeatable: false, needsPast: false }));
   }
 
   /** Deletes it, with its checkpoints. It is no error if it has gone already. */
   async delete({ force = false } = {}): Promise<void> {
-    const { hosts, path } = this.#history;
-    for (let life: string | null = null; ; ) {
-      try {
-        const status: Headers = (await hosts.send("GET", path)).headers;
-        // A repeat must spare a later machine of the same name.
-        if (life && life !== (status.get("roost-life") ?? life)) return;
-        life ??= status.get("roost-life");
-        const headers = { "Roost-If-Epoch": String(status.get("roost-epoch")) };
-        await hosts.send("DELETE", path, { query: { force }, headers, isRepeatable: true });
-        return;
-      } catch (error) {
-        if (error instanceof NotFound) return;
-        if (!(error instanceof RoostError) || error.code !== "epoch_mismatch" || (error.inDoubt && !life)) throw error;
-      }
+    try {
+      await this.#history.send("DELETE", "", { query: { force }, needsPast: false });
+    } catch (error) {
+      if (!(error instanceof NotFound)) throw error;
     }
   }
 
   async #fork<T>(json: Schemas["Fork"]): Promise<T> {
-    const parts = { json, headers: newKey(), isRepeatable: true };
     // A checkpoint is the same whatever has become of its machine.
-    if (json.checkpoint && !json.volume) return this.#call("POST", "/fork", parts);
-    return jsonOf(await this.#history.send("POST", "/fork", parts));
-  }
-
-  async #beginEpoch(call: string, parts: Parts): Promise<Schemas["Machine"]> {
-    const status = await this.#call<Schemas["Machine"]>("POST", call, parts);
-    this.#history.epoch = Math.max(this.#history.epoch, status.epoch);
-    return status;
-  }
-
-  async #call<T>(method: string, call: string, parts?: Parts): Promise<T> {
-    return jsonOf(await this.#history.hosts.send(method, this.#history.path + call, parts));
+    const needsPast = !json.checkpoint || Boolean(json.volume);
+    return jsonOf(await this.#history.send("POST", "/fork", { json, headers: newKey(), needsPast }));
   }
 }
 
 function bodyOf(command: string | string[], { stdin, ...rest }: CommandOptions): Schemas["NewCommand"] {
   const what = typeof command === "string" ? { script: command } : { argv: command };
-  return { ...rest, ...what, encoding: "base64", stdin: stdin === undefined ? null : Buffer.from(stdin).toString("base64") };
+  const input = stdin === undefined ? null : Buffer.from(stdin).toString("base64");
+  // To the API, null means the default.
+  return { ...rest, ...what, encoding: "base64", stdin: input, timeout_s: rest.timeout_s === null ? 0 : rest.timeout_s };
 }

@@ -1,8 +1,9 @@
 import { randomInt } from "node:crypto";
 
-import { RoostError, Suspended } from "./errors.mjs";
+import { RoostError, Suspended, WentBack } from "./errors.mjs";
+import { BRIEF_MS } from "./exchange.mjs";
 import type { History } from "./history.mjs";
-import { type Answer, newKey, type Parts, Patience } from "./hosts.mjs";
+import { type Answer, newKey, Patience } from "./hosts.mjs";
 import type { components } from "./types.mjs";
 
 type Event = components["schemas"]["CommandEvent"];
@@ -29,111 +30,146 @@ export interface Result extends Required<Omit<components["schemas"]["CommandResu
   truncated: boolean;
 }
 
+// Whoever stops reading is not held up for longer.
+const LEAVING_MS = 2000;
+
+/** What the waits have read of one output. */
+class Kept {
+  pieces: Buffer[] = [];
+  bytes = 0;
+  isCut = false;
+
+  add(data: Buffer, maxBytes: number): void {
+    const part = data.subarray(0, Math.max(maxBytes - this.bytes, 0));
+    if (part.length) this.pieces.push(part);
+    this.bytes += part.length;
+    this.isCut ||= part.length < data.length;
+  }
+}
+
 /** A command in a machine. Its output comes once and in order, through moves and broken connections. */
 export class Process {
   pid = 0;
   /** How many bytes of its output have been given. */
   offset = 0;
+  /** Whether some output was skipped, since it was written while nobody read it. */
+  truncated = false;
   readonly #history: History;
   readonly #reader = randomInt(2 ** 48 - 1);
-  #epoch: number;
+  readonly #key = newKey();
   #start: NewCommand | undefined;
   #end: Extract<Event, { type: "exit" }> | undefined;
-  #hasGap = false;
+  #kept = { stdout: new Kept(), stderr: new Kept() };
+  /** The epoch in which the first of its output was read. */
+  #since: number | undefined;
 
-  constructor(history: History, which: number | NewCommand, epoch = history.epoch) {
-    [this.#history, this.#epoch] = [history, epoch];
+  constructor(history: History, which: number | NewCommand) {
+    this.#history = history;
     if (typeof which === "number") this.pid = which;
     else this.#start = which;
   }
 
-  /** Waits for its end. The result has the rest of its output. */
+  /** Waits for its end. The result has what this and earlier waits have read. */
   async wait({ onOutput, max_bytes = 64 << 20 }: WaitOptions = {}): Promise<Result> {
-    const kept = { stdout: [] as Buffer[], stderr: [] as Buffer[] };
-    const room = { stdout: max_bytes, stderr: max_bytes };
-    for await (const piece of this.output()) {
-      if (room[piece.stream] > 0) kept[piece.stream].push(piece.data.subarray(0, room[piece.stream]));
-      room[piece.stream] -= piece.data.length;
-      await onOutput?.(piece);
-    }
-    const { exit_code, timed_out, warning = null } = this.#end!;
-    const [stdout_bytes, stderr_bytes] = [Buffer.concat(kept.stdout), Buffer.concat(kept.stderr)];
+    for await (const piece of this.#read(max_bytes)) await onOutput?.(piece);
+    const [{ exit_code, timed_out, warning = null }, kept] = [this.#end!, [this.#kept.stdout, this.#kept.stderr]];
+    const [stdout_bytes, stderr_bytes] = kept.map((it) => Buffer.concat(it.pieces, Math.min(it.bytes, max_bytes)));
     const [stdout, stderr] = [stdout_bytes.toString(), stderr_bytes.toString()];
-    const truncated = this.#hasGap || room.stdout < 0 || room.stderr < 0;
+    const truncated = this.truncated || kept.some((it) => it.isCut || it.bytes > max_bytes);
     return { pid: this.pid, exit_code, stdout, stderr, stdout_bytes, stderr_bytes, timed_out, truncated, warning };
+  }
+
+  /** Its output as it comes, until it has ended. The command waits for whoever reads this. */
+  output(): AsyncGenerator<Output> {
+    return this.#read();
   }
 
   /** Kills it, with all that it has started. */
   async kill(): Promise<void> {
-    await this.#send("DELETE", `/processes/${this.pid}`, { isBrief: true });
+    await this.#history.send("DELETE", `/processes/${this.pid}`, { silenceMs: BRIEF_MS });
   }
 
-  /** Its output as it comes, until it has ended. The command waits for whoever reads this. */
-  async *output(): AsyncGenerator<Output> {
-    const [key, { hosts, path, name }] = [newKey(), this.#history];
-    for (let patience = new Patience(hosts.retryS), mayHaveBegun = false; !this.#end; mayHaveBegun = true) {
-      const answer = await this.#attach(key).catch((error) => {
-        if (error instanceof RoostError) error.inDoubt ||= mayHaveBegun;
-        throw error;
-      });
-      const [began, offset] = [performance.now(), this.offset];
-      let [failure, isAbandoned] = ["it has broken off", false];
-      try {
-        for await (const event of eventsIn(answer.pieces)) {
-          if (event.type === "stdout" || event.type === "stderr") {
-            this.offset = event.offset;
-            isAbandoned = true;
-            yield { stream: event.type, data: Buffer.from(event.data, "base64") };
-            isAbandoned = false;
-          } else if (event.type === "error") failure = event.message;
-          else await this.#note(event);
+  /** With `maxBytes` the output is kept for the result too, which tells of a gap. Otherwise an error does. */
+  async *#read(maxBytes?: number): AsyncGenerator<Output> {
+    const { hosts, name } = this.#history;
+    let [since, hasAttached, mustLeave] = [this.#since, false, true];
+    try {
+      for (let patience = new Patience(hosts.retryS); !this.#end; ) {
+        const [answer, isFirst] = [await this.#attach(since), !hasAttached];
+        [since, hasAttached] = [since ?? Number(answer.headers.get("roost-epoch")), true];
+        const [began, offset] = [performance.now(), this.offset];
+        let [failure, lost] = ["it has broken off", 0];
+        try {
+          for await (const event of eventsIn(answer.pieces)) {
+            if (event.type === "stdout" || event.type === "stderr") {
+              this.#since = since;
+              const piece = this.#take(event, maxBytes);
+              if (piece) yield piece;
+            } else if (event.type === "start") {
+              const gap = this.#begin(event);
+              if ((lost = isFirst || maxBytes !== undefined ? 0 : gap)) break;
+            } else if (event.type === "acknowledge") {
+              // If this fails the stream is given up, and the next one asks again.
+              await this.#acknowledge(event.offset, false);
+            } else if (event.type === "exit") this.#end = event;
+            else failure = event.message;
+          }
+        } catch (error) {
+          if (!(error instanceof RoostError)) throw error;
+          failure = error.message;
         }
-      } catch (error) {
-        failure = String(error);
-      } finally {
-        // Otherwise the command would wait for this reader to come back.
-        if (isAbandoned) await this.#acknowledge(this.offset, true).catch(() => {});
+        if (lost) throw new RoostError(`${lost} bytes of the command's output are no longer kept`, "output_lost");
+        if (this.#end) return;
+        if (this.offset > offset || performance.now() > began + 10_000) patience = new Patience(hosts.retryS);
+        // To attach again would undo a suspend.
+        const isSuspended = (await this.#history.look()).headers.get("roost-suspended") === "true";
+        if (isSuspended && !this.#start) throw new Suspended(name, this.pid);
+        await patience.pauseAfter(new RoostError(`the command's output: ${failure}`, "interrupted"));
       }
-      if (this.#end) return;
-      if (this.offset > offset || performance.now() > began + 10_000) patience = new Patience(hosts.retryS);
-      // To attach again would undo a suspend.
-      const isSuspended = (await hosts.send("GET", path)).headers.get("roost-suspended") === "true";
-      if (isSuspended && !this.#start) throw new Suspended(name, this.pid);
-      await patience.pauseAfter(new RoostError(`the command's output: ${failure}`, "interrupted", undefined, true));
+    } catch (error) {
+      if (error instanceof RoostError) error.inDoubt ||= hasAttached;
+      // The machine's output may now differ from what was read of it.
+      if (error instanceof WentBack && this.#since !== undefined) {
+        [this.offset, this.truncated, this.#since] = [0, false, undefined];
+        this.#kept = { stdout: new Kept(), stderr: new Kept() };
+      }
+      mustLeave = !(error instanceof WentBack || error instanceof Suspended);
+      throw error;
+    } finally {
+      // Otherwise the command would wait for this reader to come back.
+      if (mustLeave && this.pid && !this.#end) await this.#acknowledge(this.offset, true).catch(() => {});
     }
   }
 
-  #attach(key: Record<string, string>): Promise<Answer> {
+  #attach(since: number | undefined): Promise<Answer> {
     const [headers, reader] = [{ Accept: "text/event-stream" }, this.#reader];
     if (this.#start) {
-      const parts = { json: this.#start, headers: { ...headers, ...key }, query: { reader }, isStream: true };
-      return this.#send("POST", "/exec", parts);
+      const call = { json: this.#start, headers: { ...headers, ...this.#key }, query: { reader }, since, isStream: true };
+      return this.#history.send("POST", "/exec", call);
     }
     const query = { reader, offset: this.offset, encoding: "base64" };
-    return this.#send("GET", `/processes/${this.pid}/output`, { headers, query, isStream: true });
+    return this.#history.send("GET", `/processes/${this.pid}/output`, { headers, query, since, isStream: true });
   }
 
-  async #note(event: Event): Promise<void> {
-    if (event.type === "start") {
-      this.#hasGap ||= event.offset > this.offset;
-      [this.pid, this.offset, this.#start] = [event.pid, event.offset, undefined];
-    } else if (event.type === "exit") {
-      this.#end = event;
-    } else if (event.type === "acknowledge") {
-      // If this fails the stream is given up, and the next one asks again.
-      await this.#acknowledge(event.offset, false);
-    }
+  /** How many bytes the stream has skipped. */
+  #begin({ pid, offset }: Extract<Event, { type: "start" }>): number {
+    const gap = Math.max(offset - this.offset, 0);
+    [this.pid, this.offset, this.#start] = [pid, this.offset + gap, undefined];
+    this.truncated ||= gap > 0;
+    return gap;
+  }
+
+  /** The part of a piece that no other reader of this object has had. */
+  #take(event: Extract<Event, { type: Output["stream"] }>, maxBytes: number | undefined): Output | undefined {
+    if (event.offset <= this.offset) return undefined;
+    const data = Buffer.from(event.data, "base64").subarray(this.offset - event.offset);
+    this.offset = event.offset;
+    if (maxBytes !== undefined) this.#kept[event.type].add(data, maxBytes);
+    return { stream: event.type, data };
   }
 
   async #acknowledge(offset: number, leaving: boolean): Promise<void> {
-    const [{ hosts, path }, json] = [this.#history, { reader: this.#reader, offset, leaving }];
-    await hosts.send("POST", `${path}/processes/${this.pid}/acknowledge`, { json, isPatient: false, isBrief: true });
-  }
-
-  async #send(method: string, call: string, parts?: Parts): Promise<Answer> {
-    const answer = await this.#history.send(method, call, parts, this.#epoch);
-    this.#epoch = Number(answer.headers.get("roost-epoch"));
-    return answer;
+    await this.#history.acknowledge(this.pid, { reader: this.#reader, offset, leaving }, leaving ? LEAVING_MS : BRIEF_MS);
   }
 }
 

@@ -8,7 +8,8 @@ import { connect, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const { NotFound, Roost, Suspended, WentBack } = await import(createRequire(`${process.cwd()}/`).resolve("roost-sdk"));
+const entry = createRequire(`${process.cwd()}/`).resolve("roost-sdk");
+const { NotFound, Roost, Suspended, WentBack } = await import(entry);
 const HOSTS = JSON.parse(process.env.HOSTS);
 const roost = new Roost();
 
@@ -135,4 +136,107 @@ test("faults: a move is followed, and a suspend or going back is thrown", async 
   const crash = async () => process.kill(HOSTS[await ownerNow()].pid, "SIGKILL");
   await assert.rejects(during(machine, "", crash), (it) => it instanceof WentBack && it.inDoubt);
   assert.equal((await machine.exec(["true"])).exit_code, 0);
+});
+
+/** It keeps a request that begins with `method` to itself, answers 504, and passes the request on at `release`. */
+async function holdingProxy() {
+  const [host, port] = Object.values(HOSTS)[0].address.split(":");
+  let held = "";
+  const listener = createServer((client) => {
+    const server = connect(Number(port), host);
+    let isHolding = false;
+    server.unref().pipe(client.unref());
+    client.on("data", (data) => {
+      if (proxy.method && String(data).startsWith(proxy.method)) [proxy.method, held, isHolding] = [undefined, "", true];
+      if (!isHolding) return void server.write(data);
+      held += data;
+      isHolding = held.startsWith("PUT") && held.endsWith("\r\n\r\n");
+      if (!isHolding) client.write("HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\n\r\n");
+    });
+    client.on("error", () => {}).on("close", () => server.destroy());
+    server.on("error", () => {});
+  });
+  await once(listener.unref().listen(0, "127.0.0.1"), "listening");
+  async function release() {
+    const server = connect(Number(port), host);
+    server.write(held);
+    const [answer] = await once(server, "data");
+    server.destroy();
+    return Number(String(answer).split(" ")[1]);
+  }
+  const proxy = { url: `http://127.0.0.1:${listener.address().port}`, method: undefined, release };
+  return proxy;
+}
+
+test("histories: a try that a proxy has held does not undo a later call", async (t) => {
+  const [machine, proxy] = [await machineFor(t), await holdingProxy()];
+  await machine.exec(["true"]);
+  const [patient, hasty] = await Promise.all([120, 0].map((retry_s) => new Roost({ url: proxy.url, retry_s }).machine(machine.name)));
+  proxy.method = "PUT";
+  await patient.write("a/f", "first");
+  await patient.write("a/f", "second");
+  assert.deepEqual([await proxy.release(), String(await patient.read("a/f"))], [422, "second"]);
+  proxy.method = "DELETE";
+  await assert.rejects(hasty.remove("a"), { inDoubt: true });
+  await hasty.write("a/f", "third");
+  assert.deepEqual([await proxy.release(), String(await patient.read("a/f"))], [422, "third"]);
+});
+
+test("histories: a try that is given up is reset, and an upload to a host that is well is not given up", async (t) => {
+  const { exchange, wholeOf } = await import(entry.replace(/index.mjs$/, "exchange.mjs"));
+  const ends = [];
+  const listener = createServer((client) => {
+    ends.push(new Promise((end) => client.on("error", (it) => end(it.code)).on("end", end)));
+    client.unref().once("data", async (data) => {
+      if (String(data).startsWith("DELETE")) return;
+      if (String(data).startsWith("PUT")) await sleep(7000);
+      client.write("HTTP/1.1 204 No Content\r\n\r\n");
+    });
+  });
+  await once(listener.listen(0, "127.0.0.1"), "listening");
+  t.after(() => void listener.close());
+  const url = `http://127.0.0.1:${listener.address().port}`;
+  await assert.rejects(exchange(url, "/", { method: "DELETE", silenceMs: 2000 }), { inDoubt: true });
+  assert.equal(await ends[0], "ECONNRESET");
+  const answer = await exchange(url, "/", { method: "PUT", body: randomBytes(99_000), silenceMs: 6000 });
+  assert.deepEqual([answer.status, (await wholeOf(answer.pieces)).length], [204, 0]);
+});
+
+test("histories: an object never reaches a later machine of its name", async () => {
+  const made = await roost.create({ name: "ada", image: "probe", labels: { is: "ada" } });
+  const [{ value: listed }, found] = [await roost.machines({ is: "ada" }).next(), await roost.machine("ada")];
+  await listed.suspend();
+  await made.delete();
+  const later = await roost.create({ name: "ada", image: "probe" });
+  for (const old of [made, listed, found]) {
+    for (const call of ["status", "reboot", "checkpoint", "fork"]) await assert.rejects(old[call](), NotFound);
+    await assert.rejects(old.update({ pause: true }), NotFound);
+    await old.delete();
+  }
+  const { epoch, pause } = await later.status();
+  assert.deepEqual([epoch, pause], [later.info.epoch, false]);
+  await later.delete();
+});
+
+test("histories: only a loss that the object did not ask for is thrown, and only once", async (t) => {
+  const machine = await machineFor(t);
+  const server = await machine.start(["sh", "-c", "echo up; sleep 999"]);
+  await assert.rejects(server.wait({ onOutput: () => Promise.reject(new RangeError()) }), RangeError);
+  const checkpoint = await machine.checkpoint();
+  await machine.restore(checkpoint);
+  await server.kill();
+  await assert.rejects(server.wait(), WentBack);
+  const results = [...(await Promise.all([server.wait(), server.wait()])), await server.wait()];
+  for (const { stdout, exit_code } of results) assert.deepEqual([stdout, exit_code], ["up\n", 137]);
+  await (await roost.machine(machine.name)).restore(checkpoint);
+  await machine.update({ labels: { a: "b" } });
+  await assert.rejects(machine.reboot(), WentBack);
+  await machine.reboot();
+});
+
+test("histories: a command that has begun is in doubt whatever fails later", async (t) => {
+  const own = await machineFor(t);
+  await own.exec(["true"]);
+  const machine = await new Roost({ url: await lossyProxy([5000, 0, 0, 0]), retry_s: 0 }).machine(own.name);
+  await assert.rejects(machine.exec(["seq", "99999"]), { inDoubt: true });
 });

@@ -5,10 +5,12 @@ API's own objects, as dictionaries.
 """
 
 from ._async.client import AsyncRoost
-from ._async.machine import AsyncMachine, AsyncProcess
+from ._async.machine import AsyncMachine
+from ._async.process import AsyncProcess
 from ._shared import NotFound, Output, Result, RoostError, Suspended, WentBack
 from ._sync.client import Roost
-from ._sync.machine import Machine, Process
+from ._sync.machine import Machine
+from ._sync.process import Process
 
 __all__ = [
     "AsyncMachine",

@@ -1,5 +1,6 @@
 """The errors and the results, which are the same with asyncio and without."""
 
+import inspect
 import random
 import time
 from dataclasses import dataclass
@@ -18,6 +19,7 @@ class RoostError(Exception):
         self.status = status
         self.in_doubt = in_doubt
         """Whether the call may have had effect."""
+        self._retry_after_s = 0
 
 
 class NotFound(RoostError):
@@ -75,7 +77,15 @@ def error_of(answer: httpx2.Response) -> RoostError:
     except (ValueError, LookupError, TypeError):
         message = f"{answer.url.netloc.decode()} answered {status}"
     kind = NotFound if code == "not_found" else RoostError
-    return kind(message, code or "no_answer", status, status == 502 if code else status >= 500)
+    error = kind(message, code or "no_answer", status, status == 502 if code else status >= 500)
+    retry_after = answer.headers.get("retry-after", "")
+    error._retry_after_s = min(int(retry_after), 2) if retry_after.isdecimal() else 0
+    return error
+
+
+def may_pass(error: RoostError) -> bool:
+    """Whether another try, or another host, may do better."""
+    return error.status in (None, 502, 503, 504) and error.code != "damaged"
 
 
 class Patience:
@@ -84,11 +94,45 @@ class Patience:
     def __init__(self, seconds: float) -> None:
         self._seconds, self._tries, self._until = seconds, 0, 0.0
 
-    def pause_after(self, error: RoostError, retry_after_s: float = 0) -> float:
+    def pause_after(self, error: RoostError) -> float:
         """How long to wait. It raises `error` once the time is up."""
         if self._tries == 0:
             self._until = time.monotonic() + self._seconds
         self._tries += 1
         if time.monotonic() >= self._until:
             raise error
-        return max(retry_after_s, random.uniform(0.5, 1) * min(2, 0.05 * 2.0 ** min(self._tries, 6)))
+        return max(error._retry_after_s, random.uniform(0.5, 1) * min(2, 0.05 * 2.0 ** min(self._tries, 6)))
+
+
+class Tries:
+    """What the tries of one call have come to."""
+
+    def __init__(self, seconds: float, method: str, is_repeatable: bool) -> None:
+        self.count, self.in_doubt = 0, False
+        self._patience, self._is_read, self._is_repeatable = Patience(seconds), method == "GET", is_repeatable
+
+    def note(self, error: RoostError) -> None:
+        """Counts a try that has failed. Once one is in doubt, so is every later error."""
+        self.count += 1
+        error.in_doubt = self.in_doubt = not self._is_read and (self.in_doubt or error.in_doubt)
+
+    def pause_after(self, error: RoostError) -> float:
+        """How long to wait. It raises `error` unless another try is both safe and worth making."""
+        if not may_pass(error) or self.in_doubt and not self._is_repeatable:
+            raise error
+        return self._patience.pause_after(error)
+
+
+class AsyncCallbacks:
+    @staticmethod
+    async def finish(returned: object) -> None:
+        if inspect.isawaitable(returned):
+            await returned
+
+
+class SyncCallbacks:
+    @staticmethod
+    def finish(returned: object) -> None:
+        if inspect.iscoroutine(returned):
+            returned.close()
+            raise TypeError("only AsyncRoost can run an async callback")

@@ -5,7 +5,7 @@ from typing import Any, Self, Unpack
 from urllib.parse import quote
 
 from .. import types
-from .hosts import AsyncHosts, new_key
+from .hosts import BRIEF_S, AsyncHosts, new_key
 from .machine import AsyncMachine
 
 
@@ -39,7 +39,7 @@ class AsyncRoost:
     async def create(self, **settings: Unpack[types.NewMachine]) -> AsyncMachine:
         """Makes a machine, by default of the image `base`."""
         parts: dict[str, Any] = {"json": {**settings, "image": settings.get("image") or "base"}, "headers": new_key()}
-        answer = await self._hosts.send("POST", "/v1/machines", is_repeatable=True, is_brief=True, **parts)
+        answer = await self._hosts.send("POST", "/v1/machines", is_repeatable=True, silence_s=BRIEF_S, **parts)
         return AsyncMachine(self._hosts, answer.json())
 
     async def machine(self, name: str) -> AsyncMachine:

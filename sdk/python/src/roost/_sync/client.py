@@ -7,7 +7,7 @@ from typing import Any, Self, Unpack
 from urllib.parse import quote
 
 from .. import types
-from .hosts import Hosts, new_key
+from .hosts import BRIEF_S, Hosts, new_key
 from .machine import Machine
 
 
@@ -41,7 +41,7 @@ class Roost:
     def create(self, **settings: Unpack[types.NewMachine]) -> Machine:
         """Makes a machine, by default of the image `base`."""
         parts: dict[str, Any] = {"json": {**settings, "image": settings.get("image") or "base"}, "headers": new_key()}
-        answer = self._hosts.send("POST", "/v1/machines", is_repeatable=True, is_brief=True, **parts)
+        answer = self._hosts.send("POST", "/v1/machines", is_repeatable=True, silence_s=BRIEF_S, **parts)
         return Machine(self._hosts, answer.json())
 
     def machine(self, name: str) -> Machine:

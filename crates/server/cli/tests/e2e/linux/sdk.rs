@@ -62,6 +62,16 @@ async fn typescript_follows_a_move_and_throws_when_its_machine_goes_back() {
     node("node-git", "faults").await;
 }
 
+#[tokio::test]
+async fn python_keeps_each_object_to_one_history_and_voids_the_tries_that_it_gives_up() {
+    python("python-file", "Histories").await;
+}
+
+#[tokio::test]
+async fn typescript_keeps_each_object_to_one_history_and_voids_the_tries_that_it_gives_up() {
+    node("node-file", "histories").await;
+}
+
 /// The first block of code in `language` on a page, with four forks in place of a hundred.
 fn example(page: &str, language: &str) -> String {
     let page = std::fs::read_to_string(Path::new(ROOT).join(page)).unwrap();
