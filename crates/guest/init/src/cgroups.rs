@@ -36,10 +36,6 @@ pub(crate) const COMMANDS: &str = "/sys/fs/cgroup/machine/commands";
 /// It holds every process that the machine's service has started.
 pub const SERVICE: &str = "/sys/fs/cgroup/machine/commands/service";
 
-/// The highest process id that the kernel allows, so that the cgroups' limits are the ones that
-/// count.
-pub(crate) const MAX_PROCESS_ID: u64 = 4 << 20;
-
 /// What differs between the agent and a command.
 #[derive(Clone, Copy)]
 struct ProcessLimits {
@@ -85,7 +81,6 @@ pub(crate) fn set_up() -> anyhow::Result<u64> {
         (MACHINE, "memory.max", for_machine.to_string()),
         (COMMANDS, "memory.max", for_commands.to_string()),
         (COMMANDS, "pids.max", tasks.to_string()),
-        ("/proc/sys/kernel", "pid_max", MAX_PROCESS_ID.to_string()),
         ("/proc/sys/kernel", "threads-max", (2 * tasks).max(1024).to_string()),
         // Open files count as memory, which is limited already.
         ("/proc/sys/fs", "file-max", i64::MAX.to_string()),

@@ -18,6 +18,7 @@ mod oom;
 mod parking;
 pub mod programs;
 pub mod protocol;
+mod queue;
 mod ram_disk;
 mod run_directory;
 mod server;

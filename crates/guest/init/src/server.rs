@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::net::UdpSocket;
+use std::num::NonZeroU64;
 use std::time::{Duration, UNIX_EPOCH};
 
 use roost_types::Name;
@@ -10,7 +11,6 @@ use roost_types::codec::Format;
 use rustix::fs::{FlockOperation, flock};
 use rustix::time::{ClockId, Timespec};
 
-use crate::cgroups::MAX_PROCESS_ID;
 use crate::protocol::{BOOTED, Call, GUEST, HOST, LISTENING, PARKS, PORT, Refresh, Reply, Request};
 use crate::service::Supervisor;
 use crate::setup::{AGENT_AWAKE_LOCK, AWAKE_LOCK};
@@ -77,8 +77,9 @@ pub fn serve(
                 Call::SyncRoot => syncer.sync_root(number),
                 Call::Freeze => syncer.freeze_and_sync(number),
                 Call::Service(command) => {
-                    service.declare(command);
-                    reply(&socket, number, 1);
+                    if service.declare(command) {
+                        reply(&socket, number, 1);
+                    }
                 }
                 Call::IsBusy => reply(&socket, number, awake.iter().any(is_locked).into()),
                 // A repeated call is read only after the wake, and must not park the guest again.
@@ -121,7 +122,7 @@ impl Refresher {
         change_clock(unix_ns)?;
         // Renaming may need a lock that a task on another processor has.
         parking::release_processors();
-        // Root may have lowered the limit on process ids, and the rest must be done all the same.
+        // Root may have hidden those files, and the rest must be done all the same.
         let _ = move_process_ids();
         rename(&mut self.known_name, name)
     }
@@ -132,7 +133,9 @@ impl Refresher {
 fn move_process_ids() -> io::Result<()> {
     let mut random = [0; 8];
     File::open("/dev/urandom")?.read_exact(&mut random)?;
-    let last = u64::from_le_bytes(random) % MAX_PROCESS_ID;
+    let limit = std::fs::read_to_string("/proc/sys/kernel/pid_max")?;
+    let limit: NonZeroU64 = limit.trim().parse().map_err(io::Error::other)?;
+    let last = u64::from_le_bytes(random) % limit;
     std::fs::write("/proc/sys/kernel/ns_last_pid", last.to_string())
 }
 

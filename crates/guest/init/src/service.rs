@@ -1,51 +1,54 @@
 //! Keeps the machine's service running: the shell command that its user has declared.
 
 use std::process::Stdio;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, io};
 
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions};
+use serde::{Deserialize, Serialize};
 
 use crate::accounts::Accounts;
 use crate::cgroups::{self, SERVICE};
 use crate::defaults::Defaults;
+use crate::queue::{self, Receiver, Sender};
 use crate::tuning::{MAX_RESTART_DELAY, MIN_RESTART_DELAY, STOP_CHECK_INTERVAL, STOP_TIMEOUT};
 use crate::{console, report};
 
 /// The handle of the thread that starts and stops the service.
 #[derive(Clone)]
 pub struct Supervisor {
-    events: Sender<Event>,
+    events: Arc<Sender<Event>>,
     /// The service's first process. This is locked while one is started, because the standard
     /// library panics if another thread reaps a child whose `exec` has failed.
     leader: Arc<Mutex<Option<Pid>>>,
 }
 
+#[derive(Serialize, Deserialize)]
 enum Event {
     Declared(Option<String>),
     StartScriptIsDue,
-    Ended(WaitStatus, Pid),
+    Ended { pid: i32, code: Option<i32>, signal: Option<i32> },
 }
 
 impl Supervisor {
     pub fn start() -> io::Result<Self> {
-        let (events, arriving) = mpsc::channel();
-        let supervisor = Self { events, leader: Arc::default() };
+        let (events, arriving) = queue::new()?;
+        let supervisor = Self { events: Arc::new(events), leader: Arc::default() };
         let own = supervisor.clone();
         std::thread::Builder::new().spawn(move || own.supervise(&arriving))?;
         Ok(supervisor)
     }
 
-    /// Replaces the service, unless it is this one already. This does not wait.
-    pub fn declare(&self, command: Option<String>) {
-        let _ = self.events.send(Event::Declared(command));
+    /// Replaces the service, unless it is this one already. This does not wait, and is false if too many
+    /// replacements do.
+    pub fn declare(&self, command: Option<String>) -> bool {
+        self.events.try_send(&Event::Declared(command))
     }
 
-    /// Starts `/etc/rc.local`, before any service that is declared later. This does not wait.
+    /// Starts `/etc/rc.local`, before any service that is declared later.
     pub fn run_start_script(&self) {
-        let _ = self.events.send(Event::StartScriptIsDue);
+        self.events.send(&Event::StartScriptIsDue);
     }
 
     /// Waits until any child of init has ended, and reaps it.
@@ -53,19 +56,23 @@ impl Supervisor {
         let _ = rustix::process::waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
         let mut leader = self.leader.lock().ok()?;
         let (pid, status) = rustix::process::wait(WaitOptions::NOHANG).ok()??;
-        if leader.take_if(|leader| *leader == pid).is_some() {
-            let _ = self.events.send(Event::Ended(status, pid));
+        let was_leader = leader.take_if(|leader| *leader == pid).is_some();
+        // The supervisor may need the lock before it can make room in its queue.
+        drop(leader);
+        if was_leader {
+            let (code, signal) = (status.exit_status(), status.terminating_signal());
+            self.events.send(&Event::Ended { pid: pid.as_raw_pid(), code, signal });
         }
         Some(pid)
     }
 
     fn supervise(&self, events: &Receiver<Event>) {
-        let (mut wanted, mut running, mut start_at) = (None, None, None);
+        let (mut wanted, mut running, mut start_at) = (None, None::<(Pid, Instant)>, None);
         let mut delay = MIN_RESTART_DELAY;
         loop {
-            let wait = start_at.map_or(Duration::MAX, |at: Instant| at - Instant::now());
-            let failure = match (events.recv_timeout(wait), running) {
-                (Ok(Event::Declared(command)), _) if command != wanted => {
+            let wait = start_at.map(|at: Instant| at - Instant::now());
+            let failure = match (events.receive(wait), running) {
+                (Some(Event::Declared(command)), _) if command != wanted => {
                     ask_to_end(
                         running.take().map(|(leader, _)| leader),
                         stop_signal(wanted.as_deref()),
@@ -75,24 +82,25 @@ impl Supervisor {
                     (wanted, delay) = (command, MIN_RESTART_DELAY);
                     continue;
                 }
-                (Ok(Event::Ended(status, pid)), Some((leader, began))) if pid == leader => {
+                (Some(Event::Ended { pid, code, signal }), Some((leader, began)))
+                    if pid == leader.as_raw_pid() =>
+                {
                     running = None;
                     if Instant::now() - began >= MAX_RESTART_DELAY {
                         delay = MIN_RESTART_DELAY;
                     }
-                    match (status.exit_status(), status.terminating_signal()) {
+                    match (code, signal) {
                         (Some(0), _) => continue,
                         (Some(code), _) => format!("exited with {code}"),
                         (None, signal) => format!("got signal {}", signal.unwrap_or_default()),
                     }
                 }
-                (Ok(Event::StartScriptIsDue), _) => {
+                (Some(Event::StartScriptIsDue), _) => {
                     let _no_reaping = self.leader.lock();
                     crate::start_script::run();
                     continue;
                 }
-                (Ok(_), _) => continue,
-                (Err(RecvTimeoutError::Timeout), _) => {
+                (None, _) if start_at.is_some() => {
                     match self.spawn(wanted.as_deref().unwrap_or_default()) {
                         Ok(leader) => {
                             (running, start_at) = (Some((leader, Instant::now())), None);
@@ -101,7 +109,7 @@ impl Supervisor {
                         Err(error) => format!("cannot start: {error}"),
                     }
                 }
-                (Err(RecvTimeoutError::Disconnected), _) => return,
+                _ => continue,
             };
             report(format_args!("roost-init: the service {failure}; it starts again in {delay:?}"));
             stop();

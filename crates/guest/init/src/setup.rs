@@ -40,7 +40,7 @@ const FILESYSTEMS: [(&str, &str, &CStr); 8] = [
     ("tmpfs", "/run", c"mode=755,size=10%"),
 ];
 
-const KERNEL_SETTINGS: [(&str, &str); 10] = [
+const KERNEL_SETTINGS: [(&str, &str); 11] = [
     // The host connects to 127.0.0.1, and so reaches servers that listen only there.
     ("net/ipv4/conf/all/route_localnet", "1"),
     ("net/ipv4/ip_unprivileged_port_start", "0"),
@@ -53,6 +53,9 @@ const KERNEL_SETTINGS: [(&str, &str); 10] = [
     ("vm/dirty_background_bytes", "4194304"),
     // Without this, the kernel would let other tasks run while init is parked.
     ("kernel/sched_rt_runtime_us", "-1"),
+    // The highest that the kernel allows, so that the cgroups' limits are the ones that count. The first
+    // refresh draws a process id below it.
+    ("kernel/pid_max", "4194304"),
     // Listing every process on the console would stall the guest for seconds at each kill.
     ("vm/oom_dump_tasks", "0"),
     // These two would otherwise run within a second of every wake.

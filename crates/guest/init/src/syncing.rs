@@ -7,22 +7,31 @@
 use std::fs::{self, File};
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
 
 use crate::cgroups::{self, COMMANDS};
 use crate::protocol::FREEZES;
+use crate::queue::{self, Receiver, Sender};
 use crate::tuning::{FREEZE_CHECK_INTERVAL, FREEZE_TIMEOUT, THAW_AFTER};
 use crate::{activity, hosts, volume};
 
 /// The number of a call, and what it asks for.
-type Job = (u32, fn());
+type Job = (u32, Scope);
+
+#[derive(Serialize, Deserialize)]
+enum Scope {
+    All,
+    Root,
+    OnceFrozen,
+}
 
 /// The handle of the threads that sync and freeze. A sync may take long, and must not hold up the
 /// refresh after a sleep that cut it short. No method waits, since the host repeats its calls.
 pub struct Syncer {
-    syncs: SyncSender<Job>,
-    root_syncs: SyncSender<Job>,
+    syncs: Sender<Job>,
+    root_syncs: Sender<Job>,
     /// Takes whether the commands are to be frozen.
     freezes: Sender<bool>,
     may_be_frozen: bool,
@@ -33,20 +42,25 @@ impl Syncer {
     pub fn start(reply: impl Fn(u32, u64) + Send + Sync + 'static) -> io::Result<Self> {
         let reply = Arc::new(reply);
         let start_thread = || {
-            let ((syncs, wanted), reply) = (mpsc::sync_channel::<Job>(1), reply.clone());
+            let ((syncs, wanted), reply) = (queue::new::<Job>()?, reply.clone());
             let serve = move || {
                 let mut last = None;
-                for (number, sync) in wanted {
+                loop {
+                    let Some((number, scope)) = wanted.latest() else { continue };
                     // One sync serves all the repeats of a call.
                     if last.replace(number) != Some(number) {
-                        sync();
+                        match scope {
+                            Scope::All => sync_all(),
+                            Scope::Root => sync_only(&["/"]),
+                            Scope::OnceFrozen => sync_once_frozen(),
+                        }
                     }
                     reply(number, FREEZES);
                 }
             };
             std::thread::Builder::new().spawn(serve).map(|_| syncs)
         };
-        let (freezes, wanted) = mpsc::channel();
+        let (freezes, wanted) = queue::new()?;
         std::thread::Builder::new().spawn(move || freeze_while_asked(&wanted))?;
         Ok(Self {
             syncs: start_thread()?,
@@ -57,21 +71,21 @@ impl Syncer {
     }
 
     pub fn sync(&self, number: u32) {
-        let _ = self.syncs.try_send((number, sync_all));
+        self.syncs.try_send(&(number, Scope::All));
     }
 
     pub fn sync_root(&self, number: u32) {
-        let _ = self.root_syncs.try_send((number, || sync_only(&["/"])));
+        self.root_syncs.try_send(&(number, Scope::Root));
     }
 
     pub fn freeze_and_sync(&mut self, number: u32) {
-        self.may_be_frozen = self.freezes.send(true).is_ok();
-        let _ = self.syncs.try_send((number, sync_once_frozen));
+        self.may_be_frozen |= self.freezes.try_send(&true);
+        self.syncs.try_send(&(number, Scope::OnceFrozen));
     }
 
     pub fn thaw(&mut self) {
         if std::mem::take(&mut self.may_be_frozen) {
-            let _ = self.freezes.send(false);
+            self.freezes.try_send(&false);
         }
     }
 }
@@ -79,10 +93,12 @@ impl Syncer {
 fn freeze_while_asked(calls: &Receiver<bool>) {
     // Root may have removed the cgroup, and then only the sync is made.
     let set_frozen = |value| drop(fs::write(format!("{COMMANDS}/cgroup.freeze"), value));
-    for _ in calls.iter().filter(|freezes| *freezes) {
-        set_frozen("1");
-        while calls.recv_timeout(THAW_AFTER) == Ok(true) {}
-        set_frozen("0");
+    loop {
+        if calls.receive(None) == Some(true) {
+            set_frozen("1");
+            while calls.receive(Some(THAW_AFTER)) == Some(true) {}
+            set_frozen("0");
+        }
     }
 }
 
