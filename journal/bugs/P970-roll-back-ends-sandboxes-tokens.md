@@ -35,4 +35,4 @@ So no access token both works on the old host and stays revoked there. The roll 
 
 ## Tests
 
-`credentials_cross_between_this_build_and_format_6_and_end_with_their_key_on_both`
+`credentials_cross_between_this_build_and_format_7_and_end_with_their_key_on_both`

@@ -20,7 +20,7 @@ An end that has taken effect is stored, and is never undone. A `connect` to such
 
 ## Test
 
-Its tests went with the code for running beside `4f9b157d`. What is left is tested by `credentials_cross_between_this_build_and_format_6_and_end_with_their_key_on_both`
+Its tests went with the code for running beside `4f9b157d`. What is left is tested by `credentials_cross_between_this_build_and_format_7_and_end_with_their_key_on_both`
 and `a_token_that_names_no_maker_ends_with_any_key_that_could_have_made_it_and_with_no_later_one`.
 
 ## Cost

@@ -15,7 +15,7 @@ NEED_LINKS = {"slow_link", "narrow_link", "slow_split", "slow_listings", "bad_li
 ZONES = 3
 OLD_KEY, NEW_KEY = SECRETS["ROOST_CLUSTER_KEY"], "rig-second-cluster-key-0123456789abcdef012345"
 PASSES = ({}, {"ROOST_CLUSTER_KEY_ALSO": NEW_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY, "ROOST_CLUSTER_KEY_ALSO": OLD_KEY}, {"ROOST_CLUSTER_KEY": NEW_KEY})
-FORMATS = {"ROOST_MAX_FORMAT": "6"}, {"ROOST_MAX_FORMAT": "6"}, {}, {}  # The passes of a rotation of the key are upgrades too.
+FORMATS = {"ROOST_MAX_FORMAT": "7"}, {"ROOST_MAX_FORMAT": "7"}, {}, {}  # The passes of a rotation of the key are upgrades too.
 
 
 def threads_of(root):

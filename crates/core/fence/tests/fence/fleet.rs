@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_fence::fleet::{FleetError, FleetMember, KEY, Raise};
 use roost_fence::lease::{Layout, Lease, LeaseState};
-use roost_fence::record::{AwaitedGuest, State};
 use roost_fence::{Fence, FenceError};
 use roost_store::fake::{FakeBackend, Fault, Leg, Verb};
 use roost_store::{Backend, Class, Condition, MemoryBackend, Part, StoreError};
@@ -219,7 +218,7 @@ async fn a_stopped_fleet_is_never_raised_over_an_old_host_that_is_just_starting(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_entry_is_read_only_under_its_own_name_and_by_a_host_that_has_its_format() {
+async fn an_entry_is_read_only_under_its_own_name() {
     let store = MemoryBackend::default();
     let (_, new) = process(&store, 2, NEW);
     join(&new, "k").await.unwrap();
@@ -231,19 +230,8 @@ async fn an_entry_is_read_only_under_its_own_name_and_by_a_host_that_has_its_for
     store.put(&copy.entry(first).key(), vec![bytes], Condition::None).await.unwrap();
 
     assert!(log.read(first, Class::Waiting).await.unwrap().is_some());
-
-    // An entry is of format 7 only if it has one of that format's required fields.
-    let State::Machine(mut machine) = crate::collection::machine(0, 0) else { unreachable!() };
-    machine.awaited.push(AwaitedGuest::new(Epoch(1), 0, Default::default(), Vec::new()));
-    let later = LogName::machine(&crate::name());
-    let log = new.log(later.clone());
-    log.claim(None, Epoch(2), State::Machine(machine), Class::Waiting).await.unwrap();
-    assert!(log.read(first, Class::Waiting).await.unwrap().is_some());
-
-    for log in [copy, process(&store, 1, OLD).1.log(later)] {
-        let read = log.read(first, Class::Waiting).await;
-        assert!(matches!(read, Err(FenceError::Unreadable { .. })), "{read:?}");
-    }
+    let read = copy.read(first, Class::Waiting).await;
+    assert!(matches!(read, Err(FenceError::Unreadable { .. })), "{read:?}");
 }
 
 #[tokio::test(start_paused = true)]

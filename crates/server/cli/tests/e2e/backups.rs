@@ -385,9 +385,9 @@ async fn an_import_founds_a_fleet_in_no_newer_a_format_than_its_hosts_are_held_a
     let (lab, keeper, empty) = tokio::join!(Lab::start(1), Lab::start(0), Lab::start(0));
     lab.client(0).make("vole").await;
     succeeds(&mut with_backup(&lab, &keeper, "export", "")).await;
-    succeeds(with_backup(&empty, &keeper, "import", "").env("ROOST_MAX_FORMAT", "6")).await;
+    succeeds(with_backup(&empty, &keeper, "import", "").env("ROOST_MAX_FORMAT", "7")).await;
     let record = empty.store.get("fleet.json", Part::Whole).await.unwrap().bytes;
-    assert_eq!(serde_json::from_slice::<Value>(&record).unwrap()["format"], 6);
+    assert_eq!(serde_json::from_slice::<Value>(&record).unwrap()["format"], 7);
 }
 
 #[tokio::test]

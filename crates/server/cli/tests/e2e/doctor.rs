@@ -76,7 +76,7 @@ async fn it_reports_everything_that_is_wrong_at_once_with_what_to_do() {
 #[tokio::test]
 async fn it_fails_a_host_that_is_held_below_the_fleets_format() {
     let lab = Lab::start(1).await;
-    let (passed, report) = examine(&lab, "--max-format 6").await;
+    let (passed, report) = examine(&lab, "--max-format 7").await;
     assert!(!passed && finding(&report, "bucket").1.contains("format"), "{report}");
 }
 

@@ -25,7 +25,7 @@ async fn start_fixture_host(lab: &Lab, max_format: FleetFormat) -> Client {
     lab.client(lab.add_host(host).await.unwrap())
 }
 
-/// Lets a real host write some of everything in `format`, and saves its bucket in `folder`.
+/// Lets a real host write some of everything in `format`, and saves its bucket in `folder` and an export beside it.
 async fn save_bucket(format: FleetFormat, folder: &Path) {
     let lab = Lab::start(0).await;
     let client = start_fixture_host(&lab, format).await;
@@ -43,6 +43,8 @@ async fn save_bucket(format: FleetFormat, folder: &Path) {
     for (key, _) in lab.objects("").await {
         save_file(&folder.join(&key), &lab.store.get(&key, Part::Whole).await.unwrap().bytes);
     }
+    let export = roost_fixtures::path(format, "export.tar");
+    succeeds(&mut on_bucket(&lab, &format!("export {}", export.display()))).await;
 }
 
 fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -101,7 +103,7 @@ async fn the_buckets_that_earlier_builds_left_are_still_read() {
 /// Each `export.tar` is an export of its format's bucket.
 #[tokio::test]
 async fn the_exports_that_earlier_builds_left_are_still_imported() {
-    for format in [5, 6].map(FleetFormat) {
+    for format in read_formats(Kept::Stored).filter(|it| it.0 >= 5) {
         let (lab, export) = (Lab::start(0).await, roost_fixtures::path(format, "export.tar"));
         succeeds(&mut on_bucket(&lab, &format!("import {}", export.display()))).await;
         check_machines(&lab).await;

@@ -95,7 +95,7 @@ async fn leave_data(lab: &Lab, old: &Path) -> Left {
     retried(async || client.call(&snapshot).await).await;
     retried(async || client.suspend(&sandbox).await).await;
     run_with(old, &on_bucket(lab, "export old.tar vole nest image/base")).await;
-    let spare_ssh_servers = (record(lab).await["format"] == 6).into();
+    let spare_ssh_servers = (record(lab).await["format"].as_u64() >= Some(6)).into();
     Left { memory, checkpoint, token, sandbox, spare_ssh_servers }
 }
 
@@ -179,8 +179,13 @@ async fn linux_data_opens_whole(format: u32) {
 }
 
 #[tokio::test]
-async fn a_fleet_of_format_6_is_upgraded_under_load_and_keeps_its_tokens_and_keys() {
-    upgrade_under_load(Release { binary: Some(old_build(6).await), args: &[] }).await;
+async fn a_fleet_of_format_7_is_upgraded_under_load_and_keeps_its_tokens_and_keys() {
+    upgrade_under_load(Release { binary: Some(old_build(7).await), args: &[] }).await;
+}
+
+#[tokio::test]
+async fn the_linux_data_of_format_7_opens_whole() {
+    linux_data_opens_whole(7).await;
 }
 
 #[tokio::test]
@@ -209,12 +214,8 @@ async fn the_linux_data_of_format_6_runs_the_apis_commands_or_says_that_it_needs
     let host = lab.add_host(host).await.unwrap();
     lab.create_linux("vole", "").await;
     lab.sh("vole", "true").await;
-    let client = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
-    lab.acquainted().await;
-    crate::linux::exec::check_older_agent(&client).await;
-    let change = update("vole", json!({"env": {"A": "b"}}));
-    assert_eq!(refusal(client.call(&change).await), 422);
     assert!(lab.terminate(host, TEST_TIMEOUT).await.unwrap().success());
+    let client = lab.client(lab.add_host(HostSpec::default()).await.unwrap());
     crate::linux::exec::check_older_agent(&client).await;
 }
 

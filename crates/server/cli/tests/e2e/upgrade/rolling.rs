@@ -1,4 +1,4 @@
-//! Upgrading a fleet host by host, from format 6 to format 7.
+//! Upgrading a fleet host by host, from format 7 to format 8.
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -93,10 +93,10 @@ pub async fn fork_through_each_host(lab: &Lab) {
     }
 }
 
-/// This build, held to format 6, stands for the older release.
+/// This build, held to format 7, stands for the older release.
 #[tokio::test]
 async fn a_fleet_is_upgraded_under_load_across_a_change_of_format_and_no_answer_is_wrong() {
-    upgrade_under_load(Release { binary: None, args: &["--max-format=6"] }).await;
+    upgrade_under_load(Release { binary: None, args: &["--max-format=7"] }).await;
 }
 
 /// Upgrades a fleet, with one roll-back on the way. No request may fail or get a wrong answer.
@@ -134,23 +134,23 @@ pub async fn upgrade_under_load(old: Release) {
         restart(1, NEW).await;
         // With one old host left, nothing is in the new format, so the others can still go back.
         let shown = succeeds(&mut tool(&lab, "fleet show", "")).await;
-        assert!(shown.contains("host-2 reads up to format 6"), "{shown}");
+        assert!(shown.contains("host-2 reads up to format 7"), "{shown}");
         restart(0, &old).await;
         restart(2, NEW).await;
         assert_eq!(
             (record(&lab).await["format"].as_u64(), formats().await),
-            (Some(6), vec![6.; 3])
+            (Some(7), vec![7.; 3])
         );
 
         restart(0, NEW).await;
-        until("every host writes the new format", async || formats().await == [7.; 3]).await;
+        until("every host writes the new format", async || formats().await == [8.; 3]).await;
         work().await;
         // Its machines move by entries in the new format.
         restart(1, NEW).await;
         assert_eq!(lab.total("roost_gossip_skipped_total").await, 0.0);
 
         let complaint = refused(&lab, old.host()).await;
-        assert!(complaint.contains("the fleet writes format 7"), "{complaint}");
+        assert!(complaint.contains("the fleet writes format 8"), "{complaint}");
         work().await;
     };
     tokio::select! {

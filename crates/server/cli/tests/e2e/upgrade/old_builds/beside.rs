@@ -43,7 +43,7 @@ async fn a_schedule_that_an_import_held_and_a_host_of_format_6_began_outlasts_th
     let mut host = HostSpec::default();
     host.process.binary = Some(old_build(6).await);
     let client = restored.client(restored.add_host(host).await.unwrap());
-    succeeds(&mut on_bucket(&restored, &format!("import {backup}"))).await;
+    run_with(&old_build(7).await, &on_bucket(&restored, &format!("import {backup}"))).await;
     retried(async || client.count("vole").await).await;
     retried(async || client.suspend("vole").await).await;
     assert!(restored.terminate(0, TEST_TIMEOUT).await.unwrap().success());
@@ -53,8 +53,8 @@ async fn a_schedule_that_an_import_held_and_a_host_of_format_6_began_outlasts_th
 }
 
 #[tokio::test]
-async fn a_fleet_of_format_6_is_upgraded_under_load_with_its_documents_and_its_backup() {
-    let old = old_build(6).await;
+async fn a_fleet_of_format_7_is_upgraded_under_load_with_its_documents_and_its_backup() {
+    let old = old_build(7).await;
     let (lab, names) = old_fleet(&Release { binary: Some(old.clone()), args: &[] }).await;
     lab.client(0)
         .call(&post("/v1/projects", json!({"name": "acme", "max_machines": 99})))
@@ -111,8 +111,8 @@ async fn a_fleet_of_format_6_is_upgraded_under_load_with_its_documents_and_its_b
 
 /// P970.
 #[tokio::test]
-async fn credentials_cross_between_this_build_and_format_6_and_end_with_their_key_on_both() {
-    let (old, lab, mut host) = (old_build(6).await, Lab::start(0).await, HostSpec::default());
+async fn credentials_cross_between_this_build_and_format_7_and_end_with_their_key_on_both() {
+    let (old, lab, mut host) = (old_build(7).await, Lab::start(0).await, HostSpec::default());
     run_with(&old, &lab.image_command("build base")).await;
     host.process.binary = Some(old);
     for host in [host, HostSpec::default()] {
