@@ -19,6 +19,7 @@ pub mod overwriting;
 mod parking;
 pub mod programs;
 pub mod protocol;
+mod queue;
 mod ram_disk;
 mod run_directory;
 mod server;
