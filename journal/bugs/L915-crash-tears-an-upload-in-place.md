@@ -23,6 +23,12 @@ was undone, since it was worse than the bug:
 
 A fix must keep other writers out until its record is durably gone.
 
+An unforced reboot no longer tears the file ([L3142](L3142-reboot-tears-a-linked-file.md)). For a crash these were weighed then, and none was built:
+
+- To rename the new file over each of the names needs a search of the whole disk, and a crash between two renames would part them for good.
+- To freeze the commands until the record has gone keeps other writers out. But a copy of the volume has the record too, and a guest with an
+  older init would write on without replaying it. A later replay would then undo those writes.
+
 ## Why it is a limit
 
 Nothing that was confirmed is lost. The client asked for the old contents to be replaced and got no answer, so it sends the file again, and that mends it.

@@ -81,7 +81,7 @@ impl Changing {
         let mut state = STATE.lock();
         if state.is_void(ticket) {
             let why = "a later call of the same client has overtaken this one";
-            return Err(Code::FailedPrecondition.because(why));
+            return Err(Code::InvalidArgument.because(why));
         }
         state.changing.push(ticket);
         Ok(Self(ticket))

@@ -29,7 +29,7 @@ pub fn check_removable(directory: &Path) -> Result<(), RpcError> {
     };
     let (directory, mount) = (directory.display(), mount.display());
     let why = format!("{directory} cannot be deleted, since {mount} is a mount point");
-    Err(Code::FailedPrecondition.because(why))
+    Err(Code::InvalidArgument.because(why))
 }
 
 /// The fifth field of each line, in which a backslash and three octal digits stand for a byte.
@@ -81,7 +81,7 @@ mod tests {
         std::os::unix::fs::symlink("/", home.path().join("top")).unwrap();
         for path in ["/", "/proc", "/proc/sys/..", "top/proc"] {
             let refusal = check_removable(&home.path().join(path)).unwrap_err();
-            assert_eq!(refusal.code, Code::FailedPrecondition, "{path}");
+            assert_eq!(refusal.code, Code::InvalidArgument, "{path}");
         }
         check_removable(home.path()).unwrap();
     }

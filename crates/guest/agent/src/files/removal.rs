@@ -1,7 +1,7 @@
 //! Removing a file or a tree. A refusal has removed nothing, and any other failure is `internal`.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use roost_init::accounts::User;
@@ -20,9 +20,18 @@ pub fn remove(user: &User, At { path, raw, .. }: At) -> Result<Empty, RpcError> 
     match path.symlink_metadata() {
         Ok(metadata) if metadata.is_dir() => remove_tree(&path)?,
         Err(error) if error.kind() == ErrorKind::NotFound => check_not_misspelt(&path)?,
-        _ => fs::remove_file(&path).map_err(at(&path))?,
+        _ => one_step(&path, fs::remove_file(&path))?,
     }
     Ok(Empty {})
+}
+
+/// Hosts take only `invalid_argument` for a refusal, since an older agent gives the other codes midway too.
+fn one_step(path: &Path, outcome: io::Result<()>) -> Result<(), RpcError> {
+    match outcome.map_err(at(path)) {
+        Err(error) if error.code == Code::Internal => Err(error),
+        Err(error) if error.code != Code::NotFound => Err(Code::InvalidArgument.because(error)),
+        _ => Ok(()),
+    }
 }
 
 fn remove_tree(path: &Path) -> Result<(), RpcError> {
@@ -36,7 +45,7 @@ fn remove_tree(path: &Path) -> Result<(), RpcError> {
     // Whatever forbids the last step, such as a read-only disk, shows before the first.
     match fs::remove_dir(path) {
         Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
-        removed => return removed.map_err(at(path)),
+        removed => return one_step(path, removed),
     }
     match fs::remove_dir_all(path) {
         Err(error) if error.kind() != ErrorKind::NotFound => {
