@@ -131,8 +131,13 @@ impl Commands {
             return Ok(Either::Right(Either::Left(stream::iter([Ok(EventMessage { event })]))));
         }
         let which = start.tag.map_or(Which::Pid(first.pid), Which::Tag);
-        let attach = Attach { may_skip: true, ..Attach::at(which, 0, start.client) };
-        match self.attach(attach, connection, deadline).await {
+        let attaching = async {
+            // An earlier life's command may have the same tag, and have been kept for longer.
+            self.find(&which, |command| command.pid == first.pid)?;
+            let attach = Attach { may_skip: true, ..Attach::at(which, 0, start.client) };
+            self.attach(attach, connection, deadline).await
+        };
+        match attaching.await {
             Err(error) if error.code == Code::NotFound => {
                 let why = format!(
                     "the command with that Idempotency-Key has run already, as process {}, and its \

@@ -452,3 +452,16 @@ async fn a_command_forgets_the_clients_that_have_been_away_longest_but_not_its_s
         assert_eq!(shared.flood(), !is_kept);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_is_not_given_another_command_that_has_its_tag() {
+    let (commands, connection) = (Commands::default(), Connection::default());
+    let once = crate::protocol::process::Once { key: 7, fingerprint: 8, life: None };
+    add(&commands, 1);
+    commands.keys.lock().insert(once, 2);
+    let start = Start { tag: Some("1".into()), once: Some(once), ..Start::default() };
+    let (name, groups, home, shell) = Default::default();
+    let user = User { name, uid: 0, gid: 0, groups, home, shell };
+    let repeat = commands.start_once(start, &user, &Pairs::new(), &connection, None).await;
+    assert_eq!(repeat.err().map(|it| it.code), Some(Code::AlreadyExists));
+}

@@ -10,7 +10,7 @@ fn file(name: &str, method: Method, path: &str) -> Request {
 
 fn as_root(name: &str, script: &str) -> Request {
     let command = json!({"argv": ["sh", "-c", script], "user": "root", "timeout_s": 0});
-    post(&format!("/v1/machines/{name}/exec")).json(&command)
+    post(format!("/v1/machines/{name}/exec")).json(&command)
 }
 
 async fn stdout_of(client: &Client, request: Request) -> String {
