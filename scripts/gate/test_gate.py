@@ -15,6 +15,7 @@ STAGES = """
 case $2 in
 passes) echo '     Summary [   1.000s] 3 tests run: 3 passed, 0 skipped' ;;
 fails) echo 'the reason'; exit 3 ;;
+seeded) seq 999; echo 'seed 8: a lease was ended'; echo 'failed seed: --seed 8 --large'; seq 999; exit 1 ;;
 dies) kill -KILL $$ ;;
 kills_its_supervisor) echo $$ >$STAGE_DIR/pid; kill -KILL $PPID; exec sleep 600 ;;
 leaves) setsid sleep 600 & echo $! >$STAGE_DIR/pid ;;
@@ -60,9 +61,11 @@ class Running(unittest.TestCase):
     def setUp(self):
         self.logs = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (self.logs / "stages").write_text(STAGES)
+        (self.logs / "seeds").write_text("seeded  --seed 7  # P1\n")
 
     def start(self, *rows):
         command = [sys.executable, "-B", "run-stages", f"--script={self.logs}/stages", f"--logs={self.logs}"]
+        command += ["--seed=5", f"--failed-seeds={self.logs}/seeds"]
         command += [*(f"--row={row}" for row in rows), *(row.split()[0] for row in rows)]
         scripts = Path(__file__).parent.parent
         return self.enterContext(subprocess.Popen(command, cwd=scripts, stdout=subprocess.PIPE, text=True))
@@ -95,6 +98,16 @@ class Running(unittest.TestCase):
         self.assertIn("the reason", output)
         self.assertIn("These stages did not pass: fails next later.", output)
 
+    def test_the_last_lines_have_each_failures_command_seed_and_evidence(self):
+        end = self.run_stages("fails 1", "seeded 1", "passes 1")[0][-1500:]
+        self.assertIn(f"SEED=5 {self.logs}/stages fails\nthe reason", end)
+        self.assertIn(f"SEED=5 {self.logs}/stages seeded\nfailed seed: seeded --seed 8 --large\nseed 8: a lease was", end)
+
+    def test_a_seed_that_fails_is_kept_once(self):
+        for _ in range(2):
+            self.run_stages("seeded 1", "passes 1")
+        self.assertEqual((self.logs / "seeds").read_text(), "seeded  --seed 7  # P1\nseeded --seed 8 --large\n")
+
     def test_a_stage_that_is_killed_fails_the_run(self):
         self.assertEqual(self.run_stages("dies 1", "passes 1")[1], 1)
 
@@ -114,3 +127,21 @@ class Running(unittest.TestCase):
             self.assertNotEqual(gate.wait(), 0)
             self.wait_until(lambda: not self.is_alive("hangs"))
             (self.logs / "hangs/pid").unlink()
+
+
+class Seeds(unittest.TestCase):
+    def test_the_seed_changes_with_the_code_and_with_nothing_else(self):
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        subprocess.run(["git", "init", "--quiet", root], check=True)
+
+        def seed_after(name, text):
+            (root / name).parent.mkdir(exist_ok=True)
+            (root / name).write_text(text)
+            script = f"unset SEED; git add .; source '{Path(__file__).parent.parent}/seeds.sh'; echo $SEED"
+            return int(subprocess.check_output(["bash", "-ec", script], cwd=root))
+
+        first = seed_after("src/main.rs", "one")
+        for name in ("journal/a.txt", "docs/a.svg", "src/README.md", "testing/failed-seeds.txt"):
+            self.assertEqual(seed_after(name, "text"), first)
+        self.assertNotEqual(seed_after("src/main.rs", "two"), first)
+        self.assertEqual(seed_after("src/main.rs", "one"), first)

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -55,6 +56,20 @@ struct Args {
     without: Option<Removed>,
 }
 
+impl Args {
+    /// What a seed needs beside its number to run as it does here.
+    fn flags_of_a_seed(&self) -> String {
+        let switches = [
+            (self.large, " --large"),
+            (self.large_index, " --large-index"),
+            (self.projects, " --projects"),
+            (self.leases, " --leases"),
+        ];
+        let hosts = self.hosts.map(|count| format!(" --hosts {count}")).unwrap_or_default();
+        switches.iter().filter(|it| it.0).fold(hosts, |flags, it| flags + it.1)
+    }
+}
+
 #[derive(Clone, Copy, ValueEnum)]
 enum Removed {
     Fence,
@@ -91,7 +106,7 @@ impl Totals {
 fn main() -> ExitCode {
     let args = Args::parse();
     let first = args.seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
-    let seeds = args.seeds.unwrap_or(first..first.saturating_add(args.fresh.unwrap_or(1)));
+    let seeds = args.seeds.clone().unwrap_or(first..first.saturating_add(args.fresh.unwrap_or(1)));
     let removed = args.without.map(|removed| match removed {
         Removed::Fence => Safeguard::Fence,
         Removed::LeaseCheck => Safeguard::LeaseCheck,
@@ -100,9 +115,13 @@ fn main() -> ExitCode {
     if args.trace {
         roost_sim::print_logs();
     }
-    let report_panic = std::panic::take_hook();
+    let (report_panic, flags) = (std::panic::take_hook(), args.flags_of_a_seed());
+    let report = move |what: &dyn Display| {
+        println!("seed {0}: {what}\nfailed seed: --seed {0}{flags}", SEED.get());
+    };
+    let report_seed = report.clone();
     std::panic::set_hook(Box::new(move |panic| {
-        println!("seed {}: panicked", SEED.get());
+        report_seed(&"panicked");
         report_panic(panic);
         std::process::abort();
     }));
@@ -124,7 +143,7 @@ fn main() -> ExitCode {
             SEED.set(seed);
             let outcome = simulate_fleet(seed, overrides, removed);
             if let Some(violation) = &outcome.violation {
-                bar.suspend(|| println!("seed {seed}: {violation}"));
+                bar.suspend(|| report(violation));
             }
             totals.lock().add(outcome);
             bar.inc(1);
