@@ -373,17 +373,27 @@ pub fn given_token() -> Option<String> {
     std::env::var("ROOST_TOKEN").ok().filter(|token| !token.is_empty())
 }
 
-/// The `roost dev` that the user must mean. With several running, the token and then the working
-/// directory decide; a guess could delete a machine in the wrong fleet.
+/// The `roost dev` that the user must mean. The token and then the working directory decide; a guess
+/// could delete a machine in the wrong fleet.
 pub fn only_dev(token: Option<&str>) -> anyhow::Result<DevFleet> {
     let mut running = DevFleet::running()?;
     let here = std::env::current_dir().ok();
+    let own = here.as_deref().and_then(DevFleet::home_above);
     let same_token = |dev: &DevFleet| Some(dev.token.as_str()) == token;
-    let same_place = |dev: &DevFleet| dev.dir.parent() == here.as_deref();
+    let same_place =
+        |dev: &DevFleet| dev.dir.parent() == here.as_deref() || Some(&dev.dir) == own.as_ref();
+    let mut has_clue = false;
     for clue in [&same_token as &dyn Fn(&DevFleet) -> bool, &same_place] {
         if running.iter().any(clue) {
             running.retain(clue);
+            has_clue = true;
         }
+    }
+    if let Some(own) = own.filter(|_| !has_clue && !running.is_empty()) {
+        let own = own.display();
+        bail!(
+            "the fleet in {own} is not running: start `roost dev` there, or set ROOST_URL to another"
+        );
     }
     if running.len() > 1 {
         let urls: Vec<_> = running.iter().flat_map(|dev| dev.urls.first().cloned()).collect();

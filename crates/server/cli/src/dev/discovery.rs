@@ -26,6 +26,12 @@ pub struct DevFleet {
 }
 
 impl DevFleet {
+    /// The default `--dir` of the fleet that has run in `folder`, or else nearest above it.
+    pub fn home_above(folder: &Path) -> Option<PathBuf> {
+        let mut homes = folder.ancestors().map(|it| it.join(super::DEFAULT_DIR));
+        homes.find(|it| it.join("cluster-key").exists())?.canonicalize().ok()
+    }
+
     /// Lets other commands find this fleet, until the result is dropped.
     pub fn register(&self) -> anyhow::Result<NamedTempFile> {
         let folder = folder();

@@ -19,6 +19,8 @@ use self::fleet::{Fleet, say};
 use self::home::Home;
 use crate::tuning::{POLL_INTERVAL, PORT_TIMEOUT};
 
+const DEFAULT_DIR: &str = ".roost";
+
 const HOSTS_HELP: &str = "\
 The hosts also take every ROOST_<FLAG> of `roost host` from the environment, such as
 ROOST_OUTBOUND_ALLOW. Their names, addresses, bucket and caches are chosen for them.";
@@ -32,7 +34,7 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1000))]
     hosts: u16,
     /// Where the bucket, the caches, the logs and the secrets are kept
-    #[arg(long, env = "ROOST_DIR", default_value = ".roost")]
+    #[arg(long, env = "ROOST_DIR", default_value = DEFAULT_DIR)]
     dir: PathBuf,
     /// The first host's port; host n listens on this plus n
     #[arg(long, env = "ROOST_PORT", default_value_t = 7070)]

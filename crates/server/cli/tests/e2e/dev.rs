@@ -157,6 +157,22 @@ async fn a_second_one_needs_a_folder_and_ports_of_its_own() {
 }
 
 #[tokio::test]
+async fn a_folder_whose_fleet_is_stopped_does_not_get_another_folders() {
+    let (scratch, (_claim, port)) = (TempDir::new().unwrap(), claim_ports());
+    let (scratch, below) = (scratch.path(), &scratch.path().join("one/src"));
+    std::fs::create_dir_all(below).unwrap();
+    Dev::start(&mut dev(scratch, "one/.roost", port)).await.press_ctrl_c().await;
+    let other = Dev::start(&mut dev(scratch, "two/.roost", port)).await;
+    succeeds(&mut roost(scratch, "create vole")).await;
+    for folder in [below, below.parent().unwrap()] {
+        let complaint = fails(roost(scratch, "rm vole").current_dir(folder)).await;
+        assert!(complaint.contains("one/.roost is not running"), "{complaint}");
+    }
+    succeeds(roost(scratch, "rm vole").current_dir(scratch.join("two"))).await;
+    other.press_ctrl_c().await;
+}
+
+#[tokio::test]
 async fn it_carries_on_without_a_host_and_leaves_nothing_behind_when_killed() {
     let (scratch, (_claim, port)) = (TempDir::new().unwrap(), claim_ports());
     let scratch = scratch.path();
