@@ -112,16 +112,19 @@ impl Ranking<'_> {
     /// Why no host takes the orphan `name`, for its client. `missed_one` says that a host which
     /// seemed to have room could not be reached.
     pub fn why_no_taker(self, name: &Name, missed_one: bool) -> &'static str {
-        let is_silent = |id| !self.gossip.has_ended(id) && self.detector.is_silent(id);
-        if !self.machines.is_in_good_standing()
-            || missed_one
-            || !self.gossip.missing().is_empty()
-            || self.gossip.members().iter().any(|member| is_silent(member.incarnation.id))
-        {
+        if missed_one || !self.reaches_every_host() {
             self.why_out_of_reach()
         } else {
             self.why_no_room(self.describe(name).0.needs())
         }
+    }
+
+    /// Whether this host can tell that no other would take a machine.
+    pub fn reaches_every_host(self) -> bool {
+        let is_silent = |id| !self.gossip.has_ended(id) && self.detector.is_silent(id);
+        self.machines.is_in_good_standing()
+            && self.gossip.missing().is_empty()
+            && !self.gossip.members().iter().any(|member| is_silent(member.incarnation.id))
     }
 
     /// Why this host cannot tell whether any host has a free slot.

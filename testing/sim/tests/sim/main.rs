@@ -29,6 +29,7 @@ mod long_requests;
 mod lost_time;
 mod narrow_links;
 mod neighbours;
+mod operators_moves;
 mod outages;
 mod overtaking;
 mod patches;

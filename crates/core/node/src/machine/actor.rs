@@ -75,7 +75,7 @@ impl ActorContext {
                 envelope,
                 ..
             } => {
-                wake_in = self.request_release(from, *even_if_awake, envelope.deadline).await?;
+                wake_in = self.request_release(from, *even_if_awake, envelope).await?;
                 true
             }
             Message::Command { command, envelope, .. } => {

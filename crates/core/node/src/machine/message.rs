@@ -67,6 +67,12 @@ impl Envelope {
         *self.decided.get_or_init(|| now < self.deadline)
     }
 
+    /// The epoch that `command` is for. A move begins with its release, and its claim is in the next.
+    pub fn only_epoch(&self, command: &Command) -> Option<Epoch> {
+        let is_released = matches!(command, Command::Take { .. }) && self.has_begun();
+        self.preconditions.only.filter(|_| !is_released)
+    }
+
     pub fn has_begun(&self) -> bool {
         self.decided.get() == Some(&true)
     }
@@ -122,7 +128,7 @@ impl Message {
         let Self::Command { command, envelope, .. } = self else { return None };
         let is_repeat =
             matches!(command, Command::Checkpoint { id } if checkpoint(machine, id).is_ok());
-        envelope.preconditions.only.filter(|_| !is_repeat)
+        envelope.only_epoch(command).filter(|_| !is_repeat)
     }
 
     /// Refuses what the owner of `machine`, whose record is in `epoch`, would be sure to refuse.

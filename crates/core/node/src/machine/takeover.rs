@@ -13,7 +13,7 @@ use roost_types::{Code, Epoch, EventKind, Incarnation, Instant, LogName, Name, R
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
 use super::log_writer::keep_running;
-use super::message::Message;
+use super::message::{Envelope, Message};
 use super::table::Slot;
 use super::{sealed, superseded};
 use crate::absences::host_is_away;
@@ -47,13 +47,16 @@ impl ActorContext {
         &mut self,
         from: &Incarnation,
         even_if_awake: bool,
-        mut deadline: Instant,
+        envelope: &Envelope,
     ) -> Result<Option<Epoch>, RouteError> {
+        let (mut deadline, asked) = (envelope.deadline, envelope.preconditions);
         self.take_slot(true)?;
         let _moving = self.machines.moves.under_way.token();
         let (env, began) = (&self.machines.env, self.machines.env.now());
         let report = loop {
-            let call = Call::command(&self.name, Command::Release { even_if_awake });
+            let (name, command) = (self.name.clone(), Command::Release { even_if_awake });
+            let (if_epoch, life) = (asked.only, asked.life);
+            let call = Call::Command { name, command, if_epoch, life, attempt: None };
             match self.machines.detector().call(from, call, deadline).await? {
                 Answer::Report(report) => break report,
                 // The release goes on, and only its answer says whether to wake the machine.
@@ -63,6 +66,9 @@ impl ActorContext {
                 _ => return Ok(None),
             }
         };
+        if asked.only.is_some() {
+            envelope.begin(began);
+        }
         self.machines.gossip().learn(report.row);
         Ok(matches!(report.detail, Detail::WakeIt).then(|| report.epoch.next()))
     }

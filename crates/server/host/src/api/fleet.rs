@@ -177,7 +177,7 @@ pub async fn undrain(call: Call, InPath(host): InPath<NamedHost>) -> Reply<Statu
 
 /// Move one machine to another host, with its memory
 #[utoipa::path(post, path = "/v1/machines/{name}/move", tag = "fleet", params(Named, IfEpoch),
-    responses((status = 200, description = "Another host has it", body = super::machines::Machine),
+    responses((status = 200, description = "Another host has it, and it has lost nothing", body = super::machines::Machine),
         (status = 422, description = "No other host can take it", body = ErrorBody)))]
 pub async fn move_machine(
     State(api): State<Arc<Api>>,

@@ -168,7 +168,7 @@ impl Owner<'_> {
         }
         // A repeat gets the first answer again, whatever has become of the epoch since.
         let is_repeat = matches!(command, Command::Checkpoint { id } if self.keeps_checkpoint(id));
-        if !is_repeat && envelope.preconditions.only.is_some_and(|expected| expected != epoch) {
+        if !is_repeat && envelope.only_epoch(command).is_some_and(|expected| expected != epoch) {
             return refuse(Code::EpochMismatch, format!("machine {name} is in epoch {epoch}"));
         }
         if self.context.status.commits.is_full()
