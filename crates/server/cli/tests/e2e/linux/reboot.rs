@@ -32,6 +32,19 @@ async fn write_and_wedge(lab: &Lab, word: &str) {
     until("its agent no longer answers", async || client.send(&request).await.is_err()).await;
 }
 
+/// Each boot draws among four million, so this fails by chance once in a million runs.
+#[tokio::test]
+async fn a_boot_does_not_count_process_ids_from_the_start() {
+    let lab = Lab::with_linux(1).await;
+    start_with_volume(&lab).await;
+    let mut ids = Vec::new();
+    for _ in 0..2 {
+        succeeds(&mut lab.cli("reboot vole")).await;
+        ids.push(lab.sh("vole", "echo $$").await.parse::<u32>().unwrap());
+    }
+    assert!(ids.iter().any(|id| *id > 4000), "{ids:?}");
+}
+
 #[tokio::test]
 async fn a_wedged_machine_is_revived_with_its_disks_but_only_by_force() {
     let lab = Lab::with_linux(2).await;
