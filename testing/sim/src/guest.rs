@@ -19,7 +19,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use roost_chunks::PageRun;
 use roost_driver::{
-    Disk, DiskError, Driver, Guest, GuestError, Haltable, HostMemory, Launch, Stream,
+    Disk, DiskError, Driver, Guest, GuestError, Haltable, HostHandles, HostMemory, Launch, Stream,
 };
 use roost_store::Bucket;
 use roost_types::{Drivers, Env, PAGE_BYTES, PAGES_PER_MIB, Platform};
@@ -149,6 +149,11 @@ impl Driver for SimDriver {
 
     fn memory(&self) -> Option<HostMemory> {
         self.world.memory.lock().get(&self.address).copied()
+    }
+
+    fn handles(&self) -> Option<HostHandles> {
+        let free = (*self.world.free_handles.lock())?;
+        Some(free(self.haltable_guests().len() as u64))
     }
 
     fn haltable_guests(&self) -> Vec<Arc<dyn Haltable>> {

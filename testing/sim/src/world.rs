@@ -29,6 +29,8 @@ use crate::link::{Links, NarrowLink};
 use crate::network::{NetworkFault, Port};
 use crate::oracle::{Oracle, Trouble, Violation};
 
+type FreeHandles = fn(u64) -> roost_driver::HostHandles;
+
 /// How long a real host answers its peers after it has left the fleet.
 const LINGER_AFTER_LEAVING: Duration = Duration::from_millis(500);
 /// The threads that a real host has by default, for requests and for commits.
@@ -247,6 +249,8 @@ pub struct Shared {
     pub(crate) guests: Mutex<Guests>,
     /// The memory that each host finds, by its address. The others have no limit.
     pub memory: Mutex<BTreeMap<SocketAddr, roost_driver::HostMemory>>,
+    /// What is left to a host that has so many guests, if there is a limit.
+    pub free_handles: Mutex<Option<FreeHandles>>,
     /// What each host runs guests on, by its address. The others' guests can be resumed anywhere.
     pub platforms: Mutex<BTreeMap<SocketAddr, roost_types::Platform>>,
     pub(crate) equipment: Equipment,
@@ -322,6 +326,7 @@ impl World {
             start_lingers_for: Mutex::new(Duration::from_secs(2)),
             guests: Mutex::default(),
             memory: Mutex::default(),
+            free_handles: Mutex::default(),
             platforms: Mutex::default(),
             oracle: Mutex::new(oracle),
             hosts: Mutex::default(),

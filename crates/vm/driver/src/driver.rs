@@ -118,6 +118,31 @@ pub struct HostMemory {
     pub available_bytes: u64,
 }
 
+/// What a host and its guests use up besides memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostHandles {
+    /// The file descriptors of the host's process.
+    pub descriptors: Allowance,
+    /// Processes and threads.
+    pub tasks: Allowance,
+}
+
+/// A limit on a number of things.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// The limit.
+    pub total: u64,
+    /// How many more there may be.
+    pub available: u64,
+}
+
+impl Allowance {
+    /// A limit of `total`, of which so many are `used`.
+    pub fn of(total: u64, used: u64) -> Self {
+        Self { total, available: total.saturating_sub(used) }
+    }
+}
+
 /// A guest whose processors can be stopped at any moment, and without its help, so that it takes no
 /// more memory.
 pub trait Haltable: Send + Sync {
@@ -147,6 +172,11 @@ pub trait Driver: Send + Sync + 'static {
 
     /// The memory that guests run in, if that is known. This takes some microseconds.
     fn memory(&self) -> Option<HostMemory> {
+        None
+    }
+
+    /// The descriptors and tasks that are left, if that is known. Near a limit this takes milliseconds.
+    fn handles(&self) -> Option<HostHandles> {
         None
     }
 

@@ -10,6 +10,7 @@ pub mod oom;
 pub mod panics;
 mod priority;
 mod probe;
+mod threads;
 mod tuning;
 mod usage;
 pub mod write_tracking;
@@ -17,9 +18,10 @@ pub mod write_tracking;
 pub use console::Console;
 pub use cpu_meter::CpuMeter;
 pub use driver::{
-    Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, Haltable, HostMemory, Io, KeptGuest,
-    LastingConnections, Launch, Stream, Variables,
+    Allowance, Clock, Disk, DiskError, Driver, Gate, Guest, GuestError, Haltable, HostHandles,
+    HostMemory, Io, KeptGuest, LastingConnections, Launch, Stream, Variables,
 };
 pub use priority::{Priority, threads_of};
 pub use probe::ProbeDriver;
+pub use threads::build_runtime;
 pub use usage::{ProcessUsage, is_asleep};

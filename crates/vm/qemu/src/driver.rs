@@ -46,8 +46,8 @@ use crate::warm_up::run_a_command;
 /// that.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads((cores() / 4).clamp(2, 8)).thread_name("roost-qemu").enable_all();
-    builder.build().expect("threads can be started")
+    builder.worker_threads((cores() / 4).clamp(2, 8)).thread_name("roost-qemu");
+    roost_driver::build_runtime(&mut builder).expect("threads can be started")
 });
 
 const NEEDS_KVM: &str = "KVM does not work on this host, and it emulates guests only with \

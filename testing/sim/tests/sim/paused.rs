@@ -1,6 +1,6 @@
 //! Paused guests: what a thaw costs, when a frozen guest must end, and a host short of memory.
 
-use roost_driver::{Guest, HostMemory};
+use roost_driver::{Allowance, Guest, HostHandles, HostMemory};
 use roost_node::MachineState;
 use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Work, World, name};
 use roost_types::{Code, Epoch, LogName, Name, Settings};
@@ -307,4 +307,32 @@ fn a_host_that_is_running_out_of_memory_puts_guests_to_sleep_if_no_host_has_room
         let running = world.guests().iter().filter(|it| it.is_alive()).count();
         assert!(running < 3, "every guest runs on, though the host has no memory left");
     });
+}
+
+#[test]
+fn paused_guests_give_way_for_descriptors_and_tasks_and_then_a_wake_is_refused() {
+    const PLENTY: Allowance = Allowance { total: 1 << 20, available: 1 << 20 };
+    // Each has room for six guests beside two reserves, and for more beside one.
+    let descriptors: fn(u64) -> _ =
+        |guests| HostHandles { descriptors: Allowance::of(128, 88 + 4 * guests), tasks: PLENTY };
+    let tasks: fn(u64) -> _ =
+        |guests| HostHandles { descriptors: PLENTY, tasks: Allowance::of(200, 98 + guests) };
+    for (left, most_running, what) in [(descriptors, 8, "descriptors"), (tasks, 54, "tasks")] {
+        scenario_times(1, hosts(1), async |world| {
+            *world.free_handles.lock() = Some(left);
+            for number in 0..12 {
+                paused_machine(world, &format!("p{number}"), None).await;
+            }
+            assert_eq!(world.guests().len(), 6);
+
+            let (_short, mut refusals) = (world.trouble(roost_sim::Trouble::Guest), Vec::new());
+            for name in &Vec::from_iter((0..=most_running).map(|it| name(format!("m{it}")))) {
+                world.call(create(0).of(name)).await.expect("a create starts no guest");
+                refusals.extend(count(world, name).await.err());
+            }
+            assert_eq!(world.guests().len(), most_running);
+            let refusals = format!("{refusals:?}");
+            assert_eq!(refusals.matches(&format!("no {what} left")).count(), 1, "{refusals}");
+        });
+    }
 }

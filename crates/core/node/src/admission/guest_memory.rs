@@ -4,19 +4,21 @@
 //! Room is made when they pass `--paused-mib`, and when the computer has less than twice its reserve
 //! left. First guests shrink, and only if that is not enough are some killed. Either way, those that
 //! promise the fewest thaws for the memory go first. No guest is started into the reserve itself, so
-//! that the kernel has no need to kill one. `journal/decisions/paused.md` has the reasons.
+//! that the kernel has no need to kill one. The same goes for [descriptors and tasks](super::handles).
+//! `journal/decisions/paused.md` has the reasons.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_driver::{Guest, HostMemory};
+use roost_driver::{Guest, HostHandles, HostMemory};
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Drivers, Env, Epoch, Error, Name, Result, Settings};
 use tokio::sync::SetOnce;
 
 use super::WakeHistory;
+use super::handles::Handle;
 use crate::tuning::admission::{
     LINUX_START_BYTES, MAX_RESERVE_BYTES, MEMORY_SAMPLE_INTERVAL, PROBE_START_BYTES, RESERVE_ONE_IN,
 };
@@ -35,6 +37,8 @@ struct State {
     last_key: u64,
     /// The last reading, corrected for the guests that have been started and evicted since.
     host: Option<HostMemory>,
+    /// The same.
+    handles: Option<HostHandles>,
     spare_mib: u32,
     /// The machines that were put to sleep for lack of memory, each with its epoch and its size then.
     shed: BTreeMap<Name, (Epoch, u64)>,
@@ -143,13 +147,45 @@ impl GuestMemory {
         if !self.make_room(&mut state, bytes) {
             return Err(refuse_start());
         }
+        if let Some(handle) = self.free_handles(&mut state, Some(settings)) {
+            let why = format!("this host has no {} left for another guest", handle.plural());
+            return Err(refuse_start().code.because(why));
+        }
+        state.count_handles(is_linux(settings), u64::saturating_sub);
         state.host.iter_mut().for_each(|host| host.available_bytes -= bytes);
         Ok(())
     }
 
     /// Makes room for a guest that is about to be started, and says whether it would be admitted.
     pub fn has_room_for(&self, settings: &Settings) -> bool {
-        self.make_room(&mut self.state.lock(), start_bytes(settings))
+        let state = &mut self.state.lock();
+        self.make_room(state, start_bytes(settings))
+            && self.free_handles(state, Some(settings)).is_none()
+    }
+
+    /// Takes a new reading of the descriptors and tasks.
+    pub fn note_handles(&self, handles: Option<HostHandles>) {
+        let mut state = self.state.lock();
+        state.handles = handles;
+        self.free_handles(&mut state, None);
+    }
+
+    /// Kills paused guests until two reserves are free, beside what a `new` guest needs. Returns what it
+    /// lacks all the same.
+    fn free_handles(&self, state: &mut State, new: Option<&Settings>) -> Option<Handle> {
+        Handle::ALL.into_iter().find(|&handle| {
+            let extra = new.map_or(0, |it| handle.per_guest(is_linux(it)));
+            for holds in [false, true] {
+                let taken = |it: &dyn Guest| {
+                    u64::from(holds_connections(it) == holds)
+                        * handle.per_guest(it.platform().is_some())
+                };
+                let mut missing = handle.shortfall(state.handles, 2, extra);
+                let chosen = self.choose(state, &mut missing, 0, taken);
+                self.kill(state, chosen, handle.plural());
+            }
+            handle.shortfall(state.handles, 1, extra) > 0
+        })
     }
 
     fn make_room(&self, state: &mut State, bytes: u64) -> bool {
@@ -165,6 +201,13 @@ impl GuestMemory {
         state.host = host;
         let paused_bytes = self.evict(&mut state, 0);
         let spare_mib = |reserves| {
+            // Paused guests give way before one reserve is reached, so only a full host is near that.
+            let lacks = |it: &Handle| {
+                it.shortfall(state.handles, 1, (reserves - 1) * it.per_guest(true)) > 0
+            };
+            if Handle::ALL.iter().any(lacks) {
+                return 0;
+            }
             let bytes = state.host.map_or(u64::MAX, |host| {
                 (host.available_bytes + paused_bytes).saturating_sub(reserves * reserve(&host))
             });
@@ -232,17 +275,21 @@ impl GuestMemory {
             let Kept { guest, crowded_out, .. } = &state.paused[&key];
             let _ = crowded_out.set(least_bytes(&**guest));
         }
-        for key in evicted {
-            let why = if limit == self.budget_bytes { "budget" } else { "shortage" };
-            metrics::counter!("roost_paused_guests_evicted_total", "why" => why).increment(1);
-            // The guest's owner is not asked, because it may be waiting for the bucket.
-            let Some(Kept { guest, .. }) = state.paused.remove(&key) else { continue };
-            self.env.spawn(async move { guest.kill().await });
-        }
+        self.kill(state, evicted, if limit == self.budget_bytes { "budget" } else { "shortage" });
         state.host.iter_mut().for_each(|host| host.available_bytes += before - total);
         metrics::gauge!("roost_machines_paused").set(state.paused.len() as f64);
         metrics::gauge!("roost_paused_bytes").set(total as f64);
         total
+    }
+
+    fn kill(&self, state: &mut State, keys: Vec<u64>, why: &'static str) {
+        for key in keys {
+            metrics::counter!("roost_paused_guests_evicted_total", "why" => why).increment(1);
+            // The guest's owner is not asked, because it may be waiting for the bucket.
+            let Some(Kept { guest, .. }) = state.paused.remove(&key) else { continue };
+            state.count_handles(guest.platform().is_some(), u64::saturating_add);
+            self.env.spawn(async move { guest.kill().await });
+        }
     }
 
     /// Chooses guests to give up their `bytes`, and takes those from `total`, until that is within
@@ -273,6 +320,15 @@ impl GuestMemory {
 }
 
 impl State {
+    /// Has `change` take one guest's descriptors and tasks from what is available, or give them back.
+    fn count_handles(&mut self, is_linux: bool, change: fn(u64, u64) -> u64) {
+        let Some(host) = &mut self.handles else { return };
+        for handle in Handle::ALL {
+            let available = &mut handle.of(host).available;
+            *available = change(*available, handle.per_guest(is_linux));
+        }
+    }
+
     /// How much is missing for `extra_bytes` and twice the reserve to be available.
     fn shortfall(&self, extra_bytes: u64) -> u64 {
         self.host
@@ -280,8 +336,12 @@ impl State {
     }
 }
 
+fn is_linux(settings: &Settings) -> bool {
+    settings.needs() != Drivers::NONE
+}
+
 fn start_bytes(settings: &Settings) -> u64 {
-    if settings.needs() == Drivers::NONE { PROBE_START_BYTES } else { LINUX_START_BYTES }
+    if is_linux(settings) { LINUX_START_BYTES } else { PROBE_START_BYTES }
 }
 
 /// Counts a wake that is refused for lack of memory, and returns its error.

@@ -6,7 +6,7 @@
 //! | `guest_limit` | how many requests a guest is given at once | the guest's time |
 //! | `guest_queue` | which of the requests that wait for that goes next, and which are refused early | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
-//! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory |
+//! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory, descriptors and tasks |
 //! | `growth` | which running guests are halted while memory is short | memory |
 //! | `spare_slots` | whether a new machine may have a slot that an orphan could need | slots |
 //! | `commit_queue` | when a machine may queue another save, and when a sleep is uploaded | memory |
@@ -21,6 +21,7 @@ mod guest_connections;
 mod guest_limit;
 mod guest_memory;
 mod guest_queue;
+mod handles;
 mod request;
 mod spare_slots;
 mod wake_history;

@@ -108,6 +108,12 @@ pub const MAX_RESERVE_BYTES: u64 = 2 << 30;
 /// What a new guest is taken to use, until the next reading shows what it does use.
 pub const LINUX_START_BYTES: u64 = 128 << 20;
 pub const PROBE_START_BYTES: u64 = 128 << 10;
+pub const LINUX_DESCRIPTORS: u64 = 18;
+pub const PROBE_DESCRIPTORS: u64 = 4;
+pub const LINUX_TASKS: u64 = 5;
+pub const PROBE_TASKS: u64 = 1;
+/// The host's own threads grow by up to this many under load, however few guests it has.
+pub const MIN_RESERVE_TASKS: u64 = 48;
 /// A wake counts for 1/e as much once its machine has slept this long since. It is twice the mean
 /// sleep at the peak. With more, a change in which machines are popular is followed too slowly.
 pub const WAKE_DECAY_TIME: Duration = Duration::from_secs(120);

@@ -15,8 +15,8 @@ use super::drivers::HostDrivers;
 /// lists and recipes are worked out here too.
 pub static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(super::cores().min(2)).thread_name("roost-build").enable_all();
-    builder.build().expect("threads can be started")
+    builder.worker_threads(super::cores().min(2)).thread_name("roost-build");
+    roost_driver::build_runtime(&mut builder).expect("threads can be started")
 });
 
 /// Returns what makes the host's builds and supplies its boots, once `parts` have become its node.

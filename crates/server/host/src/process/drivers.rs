@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use roost_driver::{
-    Driver, Guest, GuestError, Haltable, HostMemory, KeptGuest, Launch, ProbeDriver,
+    Driver, Guest, GuestError, Haltable, HostHandles, HostMemory, KeptGuest, Launch, ProbeDriver,
 };
 use roost_fence::fleet::{FleetError, FleetMember};
 use roost_qemu::{ControlGroups, Limits, Policy, QemuDriver};
 use roost_types::{Drivers, Name, Platform};
 
 use super::args::Args;
+use super::handles::HandleGauge;
 use super::memory::MemoryGauge;
 
 /// Gives each machine to the driver for its image.
@@ -18,6 +19,7 @@ pub struct HostDrivers {
     probe: ProbeDriver,
     linux: Option<QemuDriver>,
     memory: MemoryGauge,
+    handles: HandleGauge,
 }
 
 impl HostDrivers {
@@ -34,7 +36,12 @@ impl HostDrivers {
         let linux = linux.await?.inspect_err(|error| {
             tracing::warn!("this host cannot run Linux guests: {error:#}");
         });
-        Ok(Self { probe, linux: linux.ok(), memory: MemoryGauge::new() })
+        Ok(Self {
+            probe,
+            linux: linux.ok(),
+            memory: MemoryGauge::new(),
+            handles: HandleGauge::new(),
+        })
     }
 
     pub async fn take_processor_from(&self, fleet: &FleetMember) -> Result<(), FleetError> {
@@ -73,6 +80,10 @@ impl Driver for HostDrivers {
 
     fn memory(&self) -> Option<HostMemory> {
         self.memory.read()
+    }
+
+    fn handles(&self) -> Option<HostHandles> {
+        self.handles.read()
     }
 
     fn haltable_guests(&self) -> Vec<Arc<dyn Haltable>> {

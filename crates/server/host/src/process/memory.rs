@@ -20,11 +20,7 @@ impl MemoryGauge {
     }
 
     fn under(root: &Path) -> Self {
-        let own = std::fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
-        let own = own.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-        let groups = Path::new(own).ancestors().map(|it| root.join("sys/fs/cgroup").join(it));
-        let groups = groups.filter(|group| group.join("memory.max").exists()).collect();
-        Self { meminfo: root.join("proc/meminfo"), groups }
+        Self { meminfo: root.join("proc/meminfo"), groups: groups_with(root, "memory.max") }
     }
 
     /// The tightest of the limits.
@@ -42,6 +38,14 @@ impl MemoryGauge {
             available_bytes: a.available_bytes.min(b.available_bytes),
         }))
     }
+}
+
+/// This process's control group and those above it, as far as they have the `file` of a controller.
+pub(super) fn groups_with(root: &Path, file: &str) -> Vec<PathBuf> {
+    let own = std::fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
+    let own = own.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let groups = Path::new(own).ancestors().map(|it| root.join("sys/fs/cgroup").join(it));
+    groups.filter(|group| group.join(file).exists()).collect()
 }
 
 /// None for a group without a limit.

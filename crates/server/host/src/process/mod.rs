@@ -9,6 +9,7 @@ pub mod crash_monitor;
 pub mod descriptors;
 mod drivers;
 mod exit;
+mod handles;
 mod in_place;
 mod join;
 pub(crate) mod liveness_thread;
@@ -79,7 +80,7 @@ pub fn run(args: Args, flush_log: &dyn Fn()) -> anyhow::Result<()> {
     let commits = (threads > 1).then(|| {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(threads / 2).max_blocking_threads(cores.clamp(2, 8));
-        builder.thread_name("roost-commit").enable_all().build()
+        roost_driver::build_runtime(builder.thread_name("roost-commit"))
     });
     let commits = commits.transpose()?;
     let aside = commits.as_ref().unwrap_or(&runtime).handle().clone();
@@ -103,7 +104,7 @@ fn serving_runtime(threads: usize) -> std::io::Result<Runtime> {
         builder.global_queue_interval(2);
     }
     builder.worker_threads(threads).max_blocking_threads(cores().clamp(2, 8));
-    builder.thread_name("roost-host").enable_all().build()
+    roost_driver::build_runtime(builder.thread_name("roost-host"))
 }
 
 fn cores() -> usize {

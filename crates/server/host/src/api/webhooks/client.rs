@@ -24,8 +24,8 @@ use crate::tuning::{WEBHOOK_ANSWER_BYTES, WEBHOOK_CONNECT_TIMEOUT, WEBHOOK_IDLE_
 /// few. This also keeps handshakes away from requests.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(1).thread_name("roost-webhooks").enable_all();
-    builder.build().expect("threads can be started")
+    builder.worker_threads(1).thread_name("roost-webhooks");
+    roost_driver::build_runtime(&mut builder).expect("threads can be started")
 });
 
 pub struct WebhookClient {
@@ -57,6 +57,8 @@ pub fn refusal(host: &str) -> String {
 
 impl WebhookClient {
     pub fn new(policy: Arc<Policy>) -> Self {
+        // Later the host may be at its limit of tasks.
+        LazyLock::force(&RUNTIME);
         Self { policy, http: OnceLock::new() }
     }
 
