@@ -141,10 +141,12 @@ test("faults: a move is followed, and a suspend or going back is thrown", async 
 /** It keeps a request that begins with `method` to itself, answers 504, and passes the request on at `release`. */
 async function holdingProxy() {
   const [host, port] = Object.values(HOSTS)[0].address.split(":");
+  const clients = [];
   let held = "";
   const listener = createServer((client) => {
     const server = connect(Number(port), host);
     let isHolding = false;
+    clients.push(client);
     server.unref().pipe(client.unref());
     client.on("data", (data) => {
       if (proxy.method && String(data).startsWith(proxy.method)) [proxy.method, held, isHolding] = [undefined, "", true];
@@ -164,7 +166,11 @@ async function holdingProxy() {
     server.destroy();
     return Number(String(answer).split(" ")[1]);
   }
-  const proxy = { url: `http://127.0.0.1:${listener.address().port}`, method: undefined, release };
+  function close() {
+    listener.close();
+    for (const client of clients) client.destroy();
+  }
+  const proxy = { url: `http://127.0.0.1:${listener.address().port}`, method: undefined, release, close };
   return proxy;
 }
 
@@ -236,7 +242,9 @@ test("histories: only a loss that the object did not ask for is thrown, and only
 
 test("histories: a command that has begun is in doubt whatever fails later", async (t) => {
   const own = await machineFor(t);
+  const proxy = await holdingProxy();
   await own.exec(["true"]);
-  const machine = await new Roost({ url: await lossyProxy([5000, 0, 0, 0]), retry_s: 0 }).machine(own.name);
-  await assert.rejects(machine.exec(["seq", "99999"]), { inDoubt: true });
+  const machine = await new Roost({ url: proxy.url, retry_s: 0 }).machine(own.name);
+  const running = machine.exec(["sh", "-c", "echo began; sleep 999"], { timeout_s: 0, onOutput: proxy.close });
+  await assert.rejects(running, { code: "no_answer", inDoubt: true });
 });
