@@ -67,6 +67,7 @@ pub fn main(is_in_ram_disk: bool) -> ! {
 
 fn run(is_in_ram_disk: bool) -> anyhow::Result<std::convert::Infallible> {
     let offer = if is_in_ram_disk { ram_disk::leave()? } else { None };
+    sys::survive_traps();
     let unprepared = Unprepared::find();
     setup::system()?;
     let supplies = offer.map(Supplies::expect).transpose()?;

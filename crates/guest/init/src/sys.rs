@@ -19,6 +19,14 @@ const RNDADDENTROPY: libc::Ioctl = 0x4008_5203;
 const RNDRESEEDCRNG: libc::Ioctl = 0x5207;
 const EXT4_IOC_RESIZE_FS: libc::Ioctl = 0x4008_6610;
 
+/// A debugger that dies while it steps through init leaves a trap behind, and the kernel would panic at init's
+/// end. A handler takes that trap, and ends the stepping. The kernel forces a trap that is only ignored.
+pub fn survive_traps() {
+    extern "C" fn carry_on(_: libc::c_int) {}
+    // SAFETY: the handler does nothing.
+    unsafe { libc::signal(libc::SIGTRAP, carry_on as *const () as libc::sighandler_t) };
+}
+
 /// `rustix` has no real-time signals.
 pub fn signal_group(group: rustix::process::Pid, signal: i32) -> io::Result<()> {
     // SAFETY: it takes only numbers.

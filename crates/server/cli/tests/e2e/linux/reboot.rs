@@ -32,6 +32,27 @@ async fn write_and_wedge(lab: &Lab, word: &str) {
     until("its agent no longer answers", async || client.send(&request).await.is_err()).await;
 }
 
+#[tokio::test]
+async fn a_debugger_that_dies_while_it_steps_through_init_does_not_crash_the_guest() {
+    let lab = Lab::with_linux(1).await;
+    start_with_volume(&lab).await;
+    let debugger = "
+import ctypes, os
+ptrace = ctypes.CDLL(None).ptrace
+for thread in map(int, os.listdir('/proc/1/task')):
+    if os.sched_getscheduler(thread) == os.SCHED_OTHER:
+        for request in 0x4206, 0x4207, 9:  # Seize, interrupt and step.
+            if request == 9:
+                os.waitpid(thread, 0x40000000)
+            assert ptrace(request, thread, None, None) == 0
+";
+    let boot = lab.sh("vole", "cat /proc/sys/kernel/random/boot_id").await;
+    succeeds(lab.cli("exec vole --user root -- python3 -c").arg(debugger)).await;
+    let flushed = lab.client(0).call(&post("/v1/machines/vole/flush")).await.unwrap();
+    assert_eq!(flushed.json::<Value>().unwrap()["went_back_unix_ms"], Value::Null);
+    assert_eq!(lab.sh("vole", "cat /proc/sys/kernel/random/boot_id").await, boot);
+}
+
 /// Each boot draws among four million, so this fails by chance once in a million runs.
 #[tokio::test]
 async fn a_boot_does_not_count_process_ids_from_the_start() {
