@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_node::{
-    Access, Credential, GuestConnections, GuestQueue, MAX_GUEST_CONCURRENCY, Node, Permit,
-    QueueTicket, REQUEST_DEADLINE, Route, RouteError, RoutedCall,
+    Access, GuestConnections, GuestQueue, MAX_GUEST_CONCURRENCY, Node, Permit, QueueTicket,
+    REQUEST_DEADLINE, Route, RouteError, RoutedCall,
 };
 use roost_types::{CallError, Code, Env, Epoch, Instant, Name, Result};
 
@@ -152,7 +152,7 @@ async fn visit(
     request: &Request,
     deadline: Instant,
 ) -> Result<Epoch, RouteError> {
-    let access = Access { deadline, port: None, credential: Credential::Operator, wakes: true };
+    let access = Access::of_operator(deadline);
     let pass = node.admit(&request.name, access).await?;
     let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
     let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");

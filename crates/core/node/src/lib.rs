@@ -86,7 +86,8 @@ mod uploads;
 mod zones;
 
 pub use admission::{
-    Access, Credential, GuestActivity, GuestConnections, GuestGauge, GuestQueue, QueueTicket,
+    Access, Conditions, Credential, GuestActivity, GuestConnections, GuestGauge, GuestQueue,
+    QueueTicket, Standing,
 };
 pub use api::events::{EventList, News};
 pub use api::{

@@ -75,7 +75,8 @@ impl Life {
         if is_anothers { Err(Self::is_over()) } else { self.check(wanted) }
     }
 
-    fn is_over() -> Error {
+    /// The refusal of a caller who means an earlier machine of the name.
+    pub fn is_over() -> Error {
         Code::Forbidden
             .because("this token was for an earlier machine of that name, which is deleted")
     }

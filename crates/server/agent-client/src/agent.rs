@@ -11,7 +11,8 @@ use roost_types::Name;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Client, is_in_doubt, whole};
+use crate::client::{Client, is_in_doubt};
+use crate::intake::whole;
 
 pub const PAUSE_BEFORE_REPEATING: Duration = Duration::from_millis(200);
 
@@ -53,7 +54,7 @@ impl Agent {
     #[roost_types::boxed]
     pub(crate) async fn call(&self, path: &str, json: Bytes) -> anyhow::Result<Bytes> {
         let answer = self.client.send(self.post(path, "application/json"), json).await?;
-        whole(answer.into_body(), MAX_MESSAGE_BYTES).await
+        whole(answer, MAX_MESSAGE_BYTES).await
     }
 
     /// Makes a call on processes that does no harm if it is repeated.

@@ -4,18 +4,19 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{anyhow, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{Method, Request, Response, StatusCode, request};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
-use roost_agent::protocol::{MAX_MESSAGE_BYTES, RpcError, parse};
+use roost_agent::protocol::{Code as AgentCode, MAX_MESSAGE_BYTES, RpcError};
 use roost_types::Code;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+
+use crate::intake::{parse, shortened, whole};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -89,7 +90,7 @@ impl Client {
             .header(CONTENT_TYPE, "application/json");
         let body = body.map(|it| it.to_string()).unwrap_or_default();
         let (head, body) = self.send(request, body.into()).await?.into_parts();
-        let body = whole(body, MAX_MESSAGE_BYTES).await?;
+        let body = whole(Response::from_parts(head.clone(), body), MAX_MESSAGE_BYTES).await?;
         let json = if body.is_empty() { json!({}) } else { serde_json::from_slice(&body)? };
         Ok(Response::from_parts(head, json))
     }
@@ -144,13 +145,17 @@ async fn failure(answer: Response<Incoming>) -> anyhow::Result<(anyhow::Error, b
         status == StatusCode::BAD_GATEWAY && code.is_none_or(|it| it != Code::NotFound.as_str());
     let is_hosts = code.is_some();
     // An error may quote a path or an argument.
-    let error = complaint(status, is_hosts, &whole(answer.into_body(), 1 << 20).await?);
+    let error = complaint(status, is_hosts, &whole(answer, 1 << 20).await?);
     Ok((if is_in_doubt { error.context(InDoubt) } else { error }, is_refused))
 }
 
 /// A guest cannot forge the header that says that an error `is_hosts`.
 fn complaint(status: StatusCode, is_hosts: bool, body: &[u8]) -> anyhow::Error {
-    parse::<RpcError>(body).map(anyhow::Error::from).unwrap_or_else(|_| {
+    // Only its status tells a full disk from a failure midway.
+    let is_full = status.as_u16() == AgentCode::StorageFull.status();
+    let fault = parse(body)
+        .map(|it| if is_full { RpcError { code: AgentCode::StorageFull, ..it } } else { it });
+    fault.map(|it| shortened(it).into()).unwrap_or_else(|_| {
         let error = &parse::<Value>(body).unwrap_or_default()["error"];
         match (error["message"].as_str(), error["code"].as_str()) {
             (Some(message), Some(code)) if is_hosts => {
@@ -159,16 +164,4 @@ fn complaint(status: StatusCode, is_hosts: bool, body: &[u8]) -> anyhow::Error {
             _ => anyhow!("the answer was {status}"),
         }
     })
-}
-
-/// Reads all of a body. If it has over `max_bytes`, the error is the agent's `invalid_argument`.
-pub async fn whole(body: Incoming, max_bytes: usize) -> anyhow::Result<Bytes> {
-    match Limited::new(body, max_bytes).collect().await {
-        Ok(body) => Ok(body.to_bytes()),
-        Err(error) if error.is::<LengthLimitError>() => {
-            let why = format!("it has over {max_bytes} bytes");
-            Err(roost_agent::protocol::Code::InvalidArgument.because(why).into())
-        }
-        Err(error) => Err(anyhow::Error::from_boxed(error)).context("the answer was cut short"),
-    }
 }

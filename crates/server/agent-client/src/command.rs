@@ -5,18 +5,18 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use http::Method;
-use hyper::body::Incoming;
 use roost_agent::protocol::process::{
     Acknowledge, Attach, Event, EventMessage, Killed, List, Program, Reading, Running, Select,
     SendSignal, Signal, Start, Which,
 };
-use roost_agent::protocol::{Code, Envelopes, STREAM_TYPE, envelope, parse};
+use roost_agent::protocol::{Code, RpcError, STREAM_TYPE, envelope};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::agent::{Agent, code_of, json_of};
 use crate::client::{InDoubt, is_in_doubt};
 use crate::follower::{Beginning, END_TIMEOUT, Follower};
+use crate::intake::{Events, parse};
 
 /// How long a command may take that stands in for a call which an older agent lacks.
 pub const SCRIPT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -99,7 +99,7 @@ impl Command {
         &self,
         offset: u64,
         checksum: Option<u32>,
-    ) -> anyhow::Result<Envelopes<Incoming>> {
+    ) -> anyhow::Result<Events> {
         let path = format!("/v1/machines/{}", self.agent.machine);
         let status = self.agent.client.call(Method::GET, &path, None).await?;
         let is_suspended = status.headers().get("roost-suspended").is_some_and(|it| it == "true");
@@ -128,8 +128,8 @@ impl Command {
         // The machine may be too full for another command, and its own signal is then better than none.
         let killed = self.agent.repeat(|| self.kill_by_script()).await;
         let signal = SendSignal { process: self.which.clone(), signal: Signal::Kill };
-        unless_moot(self.agent.ask("SendSignal", &signal).await)?;
-        killed.map(|()| true).context("what it has started may still be running")
+        unless_moot(self.agent.ask("SendSignal", &signal).await).context(InDoubt)?;
+        killed.map(|()| true).context("what it has started may still be running").context(InDoubt)
     }
 
     pub(crate) async fn kill(&self) -> anyhow::Result<()> {
@@ -157,7 +157,7 @@ impl Command {
         Self::new(self.agent.as_user(Some("root")), None)
     }
 
-    async fn begin(&self, start: Start) -> anyhow::Result<(Beginning, Envelopes<Incoming>)> {
+    async fn begin(&self, start: Start) -> anyhow::Result<(Beginning, Events)> {
         let timeout = start.timeout_ms.map(Duration::from_millis);
         let (beginning, events) = self.send_start(start).await?;
         // An older agent keeps no timeout, so a second command does. If that fails, there is still the follower's.
@@ -170,7 +170,7 @@ impl Command {
         Ok((beginning, events))
     }
 
-    async fn send_start(&self, start: Start) -> anyhow::Result<(Beginning, Envelopes<Incoming>)> {
+    async fn send_start(&self, start: Start) -> anyhow::Result<(Beginning, Events)> {
         let tag = if let Which::Tag(tag) = &self.which { Some(tag.clone()) } else { None };
         let call =
             if start.once.is_some() || start.input.is_some() { "StartOnce" } else { "Start" };
@@ -178,11 +178,15 @@ impl Command {
         let start = envelope(&Start { tag, stdin, client: Some(self.reader), ..start });
         let (client, request) = (&self.agent.client, self.request(call));
         let answer = client.send_unless(&self.cancel, request, start).await?;
-        let mut events = Envelopes::new(answer.into_body());
+        let mut events = Events::new(answer);
         match events.next().await.map(Beginning::of) {
             Ok(Some(beginning)) => Ok((beginning, events)),
             Err(fault) if fault.code == Code::Unimplemented => {
                 Err(self.agent.too_old("`stdin` or an `Idempotency-Key`"))
+            }
+            // An error in place of the start says that nothing was run, whatever its kind.
+            Err(fault) if fault.code == Code::Internal => {
+                Err(RpcError { code: Code::FailedPrecondition, ..fault }.into())
             }
             Err(fault) if fault.code != Code::Unavailable => Err(fault.into()),
             _ => Err(anyhow!("the machine did not say whether the command began").context(InDoubt)),
@@ -193,9 +197,9 @@ impl Command {
         Attach { checksum, ..Attach::at(self.which.clone(), offset, Some(self.reader)) }
     }
 
-    async fn stream(&self, call: &str, message: Bytes) -> anyhow::Result<Envelopes<Incoming>> {
+    async fn stream(&self, call: &str, message: Bytes) -> anyhow::Result<Events> {
         let answer = self.agent.client.send(self.request(call), message).await?;
-        Ok(Envelopes::new(answer.into_body()))
+        Ok(Events::new(answer))
     }
 
     fn request(&self, call: &str) -> http::request::Builder {
@@ -205,7 +209,7 @@ impl Command {
 
 /// Reads the rest of a stream in the background. Otherwise its connection would be reset, and the agent
 /// would keep the command as one whose end nobody has heard.
-pub fn hear_out(mut events: Envelopes<Incoming>, within: Duration) {
+pub fn hear_out(mut events: Events, within: Duration) {
     let hearing = async move { while let Ok(Some(EventMessage { .. })) = events.next().await {} };
     tokio::spawn(timeout_at(Instant::now() + within, hearing));
 }

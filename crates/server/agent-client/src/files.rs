@@ -10,12 +10,12 @@ use roost_agent::protocol::filesystem::{
     At, Entry, Found, Listing, Transfer, lets_anybody_plant, names_directory,
 };
 use roost_agent::protocol::process::{Program, Start};
-use roost_agent::protocol::{Code, MAX_MESSAGE_BYTES, parse};
+use roost_agent::protocol::{Code, MAX_MESSAGE_BYTES};
 use serde_json::Value;
 
 use crate::agent::{Agent, code_of, json_of};
-use crate::client::whole;
 use crate::command::{Command, SCRIPT_TIMEOUT};
+use crate::intake::{parse, whole};
 
 #[roost_types::boxed]
 impl Agent {
@@ -53,7 +53,7 @@ impl Agent {
         let path = &self.as_it_is_read(path).await?;
         let old = self.behind(path).await?;
         let written = self.client.send(self.upload(path, None)?, bytes.into()).await?;
-        let written = whole(written.into_body(), MAX_MESSAGE_BYTES).await?;
+        let written = whole(written, MAX_MESSAGE_BYTES).await?;
         let is_kept = parse::<Value>(&written)?[0]["keptOwner"] == true;
         match old.filter(|_| !is_kept) {
             Some(old) => {

@@ -4,15 +4,15 @@ use std::future::pending;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use hyper::body::Incoming;
 use roost_agent::protocol::process::{
-    ACKNOWLEDGE_BYTES, Event, EventMessage, Output, PIECE_OVERHEAD_BYTES, extend_checksum,
+    ACKNOWLEDGE_BYTES, Event, Output, PIECE_OVERHEAD_BYTES, extend_checksum,
 };
-use roost_agent::protocol::{Blob, Code, Envelopes};
+use roost_agent::protocol::{Blob, Code};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::agent::PAUSE_BEFORE_REPEATING;
 use crate::command::{Command, hear_out};
+use crate::intake::Events;
 
 /// How long a command that has been killed may be silent before its end.
 pub const END_TIMEOUT: Duration = Duration::from_secs(5);
@@ -63,7 +63,7 @@ pub struct Follower {
     /// If this is false, whoever the output is passed on to acknowledges it, and is waited for.
     pub acknowledges: bool,
     /// There are none after the end.
-    events: Option<Envelopes<Incoming>>,
+    events: Option<Events>,
     checksum: Option<u32>,
     unacknowledged: usize,
     /// The machine keeps the timeout, so that holds whatever becomes of this process. It is kept here
@@ -78,7 +78,7 @@ impl Follower {
     pub(crate) fn new(
         command: Command,
         beginning: Beginning,
-        events: Envelopes<Incoming>,
+        events: Events,
         timeout: Option<Duration>,
     ) -> Self {
         Self {
@@ -139,7 +139,7 @@ impl Follower {
                     self.time_out().await?;
                     continue;
                 }
-                event = events.next::<EventMessage>() => event,
+                event = events.next() => event,
                 () = sleep(END_TIMEOUT), if self.is_killed => bail!("it has not ended when it was killed"),
             };
             match event.map(|told| told.map(|it| it.event)) {

@@ -4,6 +4,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `client` | sends requests with one token, and repeats those that had no effect |
+//! | `intake` | reads what an agent sends, within bounds and within its reader's room |
 //! | `agent` | makes one call on a machine's agent |
 //! | `command` | starts a command, attaches to one, and kills one |
 //! | `follower` | reads a command's output to its end, across moves, and keeps its timeout |
@@ -19,11 +20,11 @@ mod command;
 mod excerpt;
 mod files;
 mod follower;
+mod intake;
 
 pub use self::agent::{Agent, code_of};
-pub use self::client::{
-    Client, InDoubt, Refusal, Transport, Unreached, is_in_doubt, success, whole,
-};
+pub use self::client::{Client, InDoubt, Refusal, Transport, Unreached, is_in_doubt, success};
 pub use self::command::Command;
 pub use self::excerpt::Excerpt;
 pub use self::follower::{Beginning, Ending, Follower, Told};
+pub use self::intake::{Room, charged_to, whole};

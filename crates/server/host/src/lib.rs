@@ -26,7 +26,7 @@ mod process;
 mod secrets;
 mod tuning;
 
-pub use api::AUDIT_TARGET;
+pub use api::{AUDIT_TARGET, INTENT_TARGET};
 pub use build_name::build_name;
 pub use commands::{doctor, fleet};
 pub use process::args::{Args, resolve, ride_out_s};

@@ -79,8 +79,8 @@ pub const PROJECTS_CALL_BYTES: Quota =
 pub const LISTS: Quota = Quota { total: 48, each: 8, each_when_crowded: 1 };
 /// How many uploads for builds are taken at once. Each keeps a few parts in memory.
 pub const UPLOADS: Quota = Quota { total: 16, each: 8, each_when_crowded: 1 };
-/// How long a message to `/mcp` may take to arrive, if it never pauses for as long as a call's deadline.
-pub const MCP_BODY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a long body may take to arrive, if it never pauses for as long as a call's deadline.
+pub const LONG_BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The operator has room of its own, which tenants cannot take.
 pub const OPERATORS_CALL_BYTES: Quota =
     Quota { total: 256 << 20, each: 256 << 20, each_when_crowded: 256 << 20 };
@@ -94,10 +94,25 @@ pub const MAX_CALL_HEADERS: usize = 100;
 pub const MAX_CHUNK_LINE_BYTES: usize = 4 << 10;
 /// The room for request bodies that are kept to be sent again. Without room, a body is streamed.
 pub const MAX_BUFFERED_BODY_BYTES: usize = 32 << 20;
-/// The room for the heads and whole bodies that peers have forwarded, in all and for each machine. The API has as
-/// much again for the output of commands.
+/// The room for the heads and whole bodies that peers have forwarded, in all and for each machine.
 pub const FORWARDED_BYTES: Quota =
     Quota { total: 256 << 20, each: 64 << 20, each_when_crowded: 1 << 20 };
+/// The room for what the API's calls keep of their guests' answers, in all and for each project.
+pub const ANSWER_BYTES: Quota =
+    Quota { total: 256 << 20, each: 64 << 20, each_when_crowded: 1 << 20 };
+/// How a project's part of that is shared among its tokens. One has room for the longest message, and leaves some.
+pub const PROJECTS_ANSWER_BYTES: Quota =
+    Quota { total: 112 << 20, each: 56 << 20, each_when_crowded: 1 << 20 };
+/// A guest's message is kept as it came, as it is parsed, and as it is passed on.
+pub const ANSWER_COPIES: usize = 3;
+const _: () = assert!(
+    ANSWER_COPIES * (roost_agent::protocol::MAX_MESSAGE_BYTES + FREE_ANSWER_BYTES)
+        <= PROJECTS_ANSWER_BYTES.each
+);
+/// A message of up to this length needs none of that room, so a command's output is never refused for want of it.
+pub const FREE_ANSWER_BYTES: usize = 96 << 10;
+/// How much of a path or of an error's message is logged.
+pub const MAX_LOGGED_TEXT_BYTES: usize = 512;
 /// The room for forwarded uploads and WebSockets whose guests are behind with reading: some 300 for
 /// each machine, which is more than the requests that it may have unanswered.
 pub const BACKLOG_BYTES: Quota =

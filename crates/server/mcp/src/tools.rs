@@ -218,7 +218,7 @@ impl Tools {
     async fn read_file(&self, Parameters(file): Parameters<ReadFile>) -> CallToolResult {
         let read = async {
             let answer = self.agent(file.machine, None).download(&file.path).await?;
-            let bytes = whole(answer.into_body(), MAX_FILE_BYTES).await;
+            let bytes = whole(answer, MAX_FILE_BYTES).await;
             let bytes = bytes.context("it was not read; `run` can read a part of a file")?;
             Ok(match str::from_utf8(&bytes) {
                 Ok(text) => json!({"content": text, "base64": false}),

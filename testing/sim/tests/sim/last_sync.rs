@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_driver::HostMemory;
-use roost_node::{Access, Credential, Force, Permit, REQUEST_DEADLINE};
+use roost_node::{Access, Force, Permit, REQUEST_DEADLINE};
 use roost_sim::{
     Ask, BucketFault, Call, Failure, Host, Setup, SimGuest, Symptom, Trouble, Work, World,
 };
@@ -415,8 +415,7 @@ fn a_held_answer_leaves_when_the_call_is_refused_after_its_requests_deadline() {
 /// The permit of a WebSocket whose head has left.
 async fn begin_stream(world: &World, name: &Name) -> Permit {
     let host = owner_and_others(world, name).0;
-    let (deadline, credential) = (host.env.now() + REQUEST_DEADLINE, Credential::Operator);
-    let access = Access { deadline, port: None, credential, wakes: true };
+    let access = Access::of_operator(host.env.now() + REQUEST_DEADLINE);
     let node = host.node().expect("it runs");
     let mut permit = node.admit(name, access).await.expect("all is well");
     permit.cleared().await.expect("all is well");

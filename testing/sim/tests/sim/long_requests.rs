@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use roost_node::{Access, Credential, FINISH_REQUESTS_FOR, Permit, REQUEST_DEADLINE};
+use roost_node::{Access, FINISH_REQUESTS_FOR, Permit, REQUEST_DEADLINE};
 use roost_sim::{Ask, Host, Symptom, World};
 use roost_types::Name;
 
@@ -14,7 +14,7 @@ use crate::script::*;
 pub async fn enter(owner: &Host, name: &Name) -> Option<Permit> {
     let node = owner.node()?;
     let deadline = owner.env.now() + REQUEST_DEADLINE;
-    let access = Access { deadline, port: None, credential: Credential::Operator, wakes: true };
+    let access = Access::of_operator(deadline);
     node.admit(name, access).await.ok()
 }
 

@@ -6,6 +6,7 @@ mod busy_fleet;
 mod cached_files;
 mod clocks;
 mod collection;
+mod conditions;
 mod create_floods;
 mod dormant;
 mod environments;

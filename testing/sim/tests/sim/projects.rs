@@ -98,8 +98,7 @@ fn a_name_that_has_passed_to_another_project_is_judged_by_its_owner_and_not_by_a
             for (project, expected) in [(other, Err(Code::NotFound)), (holder, Ok(()))] {
                 let credential = Credential::Project(ProjectId::of(&name(project)));
                 let visit = |node: Node| async move {
-                    let access =
-                        Access { deadline: node.deadline(), port: None, credential, wakes: true };
+                    let access = Access { credential, ..Access::of_operator(node.deadline()) };
                     match node.admit(&name("vole"), access).await {
                         Err(RouteError::Failed(error)) => Err(error),
                         admitted => {

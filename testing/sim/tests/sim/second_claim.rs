@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use roost_node::{Access, Credential, Extras, RouteError};
+use roost_node::{Access, Extras, RouteError};
 use roost_sim::{Ask, BucketFault, Call, Host, Setup, Symptom, Work, World, name};
 use roost_types::{Code, Epoch, LogName, Name, Update};
 
@@ -514,8 +514,10 @@ fn a_request_that_cannot_reach_the_guest_does_not_take_a_stopped_hosts_machine()
             let name = &populate(world, "m", 1, 600_000).await[0];
             let refused = async |at: &Arc<Host>| {
                 let node = at.node().expect("it has started");
-                let (deadline, credential) = (node.deadline(), Credential::Operator);
-                match node.admit(name, Access { deadline, port, credential, wakes }).await {
+                match node
+                    .admit(name, Access { port, wakes, ..Access::of_operator(node.deadline()) })
+                    .await
+                {
                     Err(RouteError::Failed(error)) => Some(error.code),
                     _ => None,
                 }

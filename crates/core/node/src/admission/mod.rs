@@ -2,7 +2,7 @@
 //!
 //! | module | decides | scarce thing |
 //! | --- | --- | --- |
-//! | `request` | whether a request's token lets it reach a machine | |
+//! | `request` | whether a request's token and conditions let it reach a machine | |
 //! | `guest_limit` | how many requests a guest is given at once | the guest's time |
 //! | `guest_queue` | which of the requests that wait for that goes next, and which are refused early | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
@@ -31,6 +31,6 @@ pub use guest_connections::GuestConnections;
 pub use guest_limit::GuestActivity;
 pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections, refuse_start};
 pub use guest_queue::{GuestGauge, GuestQueue, QueueTicket};
-pub use request::{Access, Credential};
+pub use request::{Access, Conditions, Credential, Standing};
 pub(crate) use spare_slots::{FleetSlots, OrphanCount};
 pub(crate) use wake_history::WakeHistory;

@@ -1,8 +1,9 @@
 //! Calls that need no guest, on a machine whose host is away. A takeover would cost that host the guest
 //! if it came back. So a read is answered from the bucket, and a change waits.
 
+use roost_fence::record::Record;
 use roost_types::tuning::TICK;
-use roost_types::{Code, Epoch, Error, Instant, LogName, Name, Position, Result};
+use roost_types::{Code, Epoch, Error, IncarnationId, Instant, LogName, Name, Position, Result};
 
 use super::status::MachineInfo;
 use super::{Node, Target};
@@ -54,6 +55,25 @@ impl Node {
         target: Target<'_>,
         machine: &MachineInfo,
     ) -> Result<(Vec<CheckpointInfo>, Epoch)> {
+        let record = self.stored_record(target, machine).await?;
+        Ok((record.machine().map(checkpoints_of).unwrap_or_default(), record.epoch))
+    }
+
+    /// The checkpoint `id`, if the bucket shows that an earlier attempt has made it.
+    pub(super) async fn stored_checkpoint(
+        &self,
+        target: Target<'_>,
+        machine: &MachineInfo,
+        id: &str,
+    ) -> Option<CheckpointInfo> {
+        let record = self.stored_record(target, machine).await.ok()?;
+        let stored = record.machine()?;
+        let made = checkpoints_of(stored).into_iter().find(|it| it.id == id)?;
+        self.call.iter().for_each(|call| call.lock().went_back = stored.went_back);
+        Some(made)
+    }
+
+    async fn stored_record(&self, target: Target<'_>, machine: &MachineInfo) -> Result<Record> {
         let log = LogName::machine(target.name);
         let record = self.host.replica.look_up(&log, self.deadline()).await?;
         let stored = record.machine().ok_or_else(|| not_found(&log))?;
@@ -61,6 +81,12 @@ impl Node {
         if target.if_epoch.is_some_and(|expected| expected != record.epoch) {
             return Err(Code::EpochMismatch.because(format!("{log} is in epoch {}", record.epoch)));
         }
-        Ok((checkpoints_of(stored), record.epoch))
+        Ok(record)
+    }
+
+    /// The epoch of `name` and its owner, by the replica.
+    pub fn shown_claim(&self, name: &Name) -> Option<(Epoch, Option<IncarnationId>)> {
+        let row = self.host.gossip.get(&LogName::machine(name))?;
+        row.machine().map(|it| (it.epoch, it.owner))
     }
 }

@@ -122,14 +122,27 @@ impl Node {
     ) -> Result<CheckpointInfo> {
         let request = self.request_id(idempotency_key, &("checkpoint", target.name));
         let id = hex::encode(&request.0[..8]);
-        Box::pin(self.check_room_for_checkpoint(target, &id)).await?;
+        let unconditional = Target { if_epoch: None, ..target };
+        let machine = Box::pin(self.machine(unconditional)).await?;
+        if idempotency_key.is_some()
+            && matches!(machine.state, MachineState::Orphaned | MachineState::Unknown)
+            && let Some(made) = self.stored_checkpoint(unconditional, &machine, &id).await
+        {
+            return Ok(made);
+        }
+        Box::pin(self.check_room_for_checkpoint(target, machine.project, &id)).await?;
         let (mut made, _) = self.command_checkpoints(target, Command::Checkpoint { id }).await?;
         made.pop().ok_or_else(strange_answer)
     }
 
     /// Refuses a checkpoint that its project has no storage left for, unless the call is a repeat.
-    async fn check_room_for_checkpoint(&self, target: Target<'_>, id: &str) -> Result<()> {
-        match self.check_storage(self.project_of(target).await?.as_ref()).await {
+    async fn check_room_for_checkpoint(
+        &self,
+        target: Target<'_>,
+        project: Option<Name>,
+        id: &str,
+    ) -> Result<()> {
+        match self.check_storage(project.as_ref()).await {
             Err(refusal) if refusal.code == Code::QuotaExceeded => {
                 let (made, _) = self.checkpoints(Target { if_epoch: None, ..target }).await?;
                 made.iter().any(|it| it.id == id).then_some(()).ok_or(refusal)

@@ -184,7 +184,7 @@ impl Node {
     }
 
     /// Gives the call this much `time` from now, because its data has moved.
-    fn put_off_deadline(&self, time: Duration) -> Instant {
+    pub fn put_off_deadline(&self, time: Duration) -> Instant {
         let later = self.env().now() + time;
         let Some(call) = &self.call else { return later };
         call.lock().deadline = later;

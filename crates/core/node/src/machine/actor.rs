@@ -1,6 +1,7 @@
 //! The task of one name. It acquires the machine, serves it, and ends when it has nothing to do.
 
-use roost_types::LogName;
+use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::{Instant, LogName};
 
 use super::context::{Acquired, ActorContext};
 use super::message::Message;
@@ -28,6 +29,20 @@ impl ActorContext {
                 Some(next) => message = next,
                 None => return,
             }
+        }
+    }
+
+    /// The earliest time for a wake that nobody has asked for. Such a guest could write to its volume, and a
+    /// request that was refused would then have cost a stopped host its guest.
+    pub fn earliest_unasked_wake(&self) -> Instant {
+        if self.exposure.unseen_since().is_some() { self.spared_until } else { Instant::default() }
+    }
+
+    /// Notes that the stopped host is back in time, and is handing its guest over.
+    pub fn spare_for_longer(&mut self) {
+        let now = self.machines.env.now();
+        if now < self.spared_until {
+            self.spared_until = self.spared_until.max(now + REQUEST_DEADLINE);
         }
     }
 
@@ -85,15 +100,25 @@ impl ActorContext {
         };
         let takeover =
             log.retry_claim(|| self.take_over_when_admitted(&log, message, needs_slot)).await?;
-        let Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since } = takeover;
+        let Takeover {
+            machine,
+            slot,
+            prefetched,
+            is_damaged,
+            is_rescued,
+            unseen_since,
+            awaited_until,
+        } = takeover;
         self.exposure = Exposure::new(unseen_since);
+        self.spared_until =
+            awaited_until.filter(|_| message.is_request_for_one_epoch()).unwrap_or_default();
         (self.prefetched, self.is_damaged, self.is_rescued) = (prefetched, is_damaged, is_rescued);
         self.slot = self.slot.take().or(slot);
         // A client's command does not wait for a wake, which follows unless it has cleared the mark.
         // A request that wakes the machine makes one itself.
         let wakes_first = match message {
             Message::Command { command, .. } => matches!(command, Command::Take { .. }),
-            Message::Request { access, .. } => !access.wakes,
+            Message::Request { access, .. } => !access.wakes && !message.is_request_for_one_epoch(),
         };
         let keeps_running =
             machine.last().machine().is_some_and(|it| it.keeps_running) && wakes_first;

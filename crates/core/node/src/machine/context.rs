@@ -6,7 +6,7 @@ use roost_fence::lease::Lease;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record};
 use roost_store::Class;
-use roost_types::{Code, LogName, Name};
+use roost_types::{Code, Instant, LogName, Name};
 
 use super::disks::Spaces;
 use super::mailbox::Mailbox;
@@ -33,6 +33,8 @@ pub(super) struct ActorContext {
     /// Whether the machine was taken from a lost host, and has not run here yet.
     pub is_rescued: bool,
     pub exposure: Exposure,
+    /// If the machine was taken for a request that was then refused, until when it starts no guest by itself.
+    pub spared_until: Instant,
 }
 
 impl ActorContext {

@@ -40,9 +40,7 @@ impl Machines {
             self.host.cpu.check_request(arrived, is_quiet).map_err(RouteError::Failed)?;
             return Ok(permit);
         }
-        self.refuse_other_projects(name, access.credential.project(), |it| {
-            it.is_public_on(access.port)
-        })?;
+        self.refuse_other_projects(name, access.credential.project(), |it| access.is_public(it))?;
         let (reply, replied) = oneshot::channel();
         self.post(name, Message::Request { access, arrived, reply })?;
         match self.env.timeout_at(access.deadline, unless_over(&lease, replied)).await {
@@ -243,6 +241,7 @@ impl Machines {
                 prefetched: None,
                 is_damaged: false,
                 is_rescued: false,
+                spared_until: Instant::default(),
                 exposure: Default::default(),
             };
             self.env.spawn(context.run(first));

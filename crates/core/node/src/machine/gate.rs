@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::disks::Spaces;
 use super::ownership::{Claim, ClaimWatch, Ownership};
 use super::suspension::Suspension;
-use crate::admission::{Access, GuestActivity, GuestGauge};
+use crate::admission::{Access, GuestActivity, GuestGauge, Standing};
 use crate::calls::RouteError;
 use crate::cpu::CpuPermit;
 use crate::tuning::admission::QUIET_AFTER;
@@ -162,8 +162,9 @@ impl RequestGate {
         waited: Option<Duration>,
     ) -> Option<Result<Permit, RouteError>> {
         let (life, profile) = (self.ownership.life, &self.ownership.profile);
+        let claim = self.ownership.claim();
         if let Err(error) =
-            self.ownership.with_settings(|settings| access.check(settings, life, profile))?
+            self.ownership.with_settings(|it| access.check(it, life, profile, claim.epoch))?
         {
             return Some(Err(error));
         }
@@ -175,7 +176,7 @@ impl RequestGate {
             let public_access = Some(access).filter(|access| !access.has_token_for(life, profile));
             Ok(Permit {
                 gate: self.clone(),
-                claim: self.ownership.claim(),
+                claim,
                 entered,
                 deadline,
                 public_access,
@@ -450,8 +451,8 @@ impl Permit {
     }
 
     /// Whether a token let the request in, and not only that its port is public.
-    pub fn has_token(&self) -> bool {
-        self.public_access.is_none()
+    pub fn standing(&self) -> Standing {
+        if self.public_access.is_none() { Standing::Holder } else { Standing::Stranger }
     }
 
     /// The host that answers.

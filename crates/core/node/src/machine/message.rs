@@ -111,24 +111,32 @@ impl Message {
         matches!(self, Self::Request { .. } | Self::Command { command: Command::Wake, .. })
     }
 
+    /// Whether it is a request that names an epoch. A claim for it begins another, in which it is refused.
+    pub fn is_request_for_one_epoch(&self) -> bool {
+        matches!(self, Self::Request { access, .. } if access.conditions.epoch.is_some())
+    }
+
+    /// Whether it asks for a checkpoint that `machine` has already.
+    pub fn repeats_checkpoint(&self, machine: &Machine) -> bool {
+        matches!(self.command(), Some(Command::Checkpoint { id }) if checkpoint(machine, id).is_ok())
+    }
+
     /// Whether it is a new timeout whose caller has stopped waiting.
     pub fn is_unawaited_timeout(&self) -> bool {
         matches!(self, Self::Command { command: Command::SetTimeout(_), reply, .. } if reply.is_closed())
     }
 
-    /// The only epoch in which it may be carried out on `machine`, if there is one. A repeated
+    /// The only epoch in which a command may be carried out on `machine`, if there is one. A repeated
     /// checkpoint gets its first answer in any.
     pub fn only_epoch(&self, machine: &Machine) -> Option<Epoch> {
-        let Self::Command { command, envelope, .. } = self else { return None };
-        let is_repeat =
-            matches!(command, Command::Checkpoint { id } if checkpoint(machine, id).is_ok());
-        envelope.preconditions.only.filter(|_| !is_repeat)
+        let Self::Command { envelope, .. } = self else { return None };
+        envelope.preconditions.only.filter(|_| !self.repeats_checkpoint(machine))
     }
 
     /// Refuses what the owner of `machine`, whose record is in `epoch`, would be sure to refuse.
     pub fn check(&self, name: &Name, machine: &Machine, epoch: Epoch) -> Result<(), RouteError> {
         let (command, preconditions) = match self {
-            Self::Request { access, .. } => return check_request(*access, machine),
+            Self::Request { access, .. } => return check_request(*access, machine, epoch),
             Self::Command { command, envelope, .. } => (command, envelope.preconditions),
         };
         preconditions.check_caller(machine.life(), &machine.profile)?;
@@ -172,8 +180,8 @@ pub(super) fn unsynced(name: &Name, why: impl std::fmt::Display) -> Error {
 }
 
 /// Refuses a request that could not reach the guest of `machine`, which has no owner.
-fn check_request(access: Access, machine: &Machine) -> Result<(), RouteError> {
-    access.check(&machine.settings, machine.life(), &machine.profile)?;
+fn check_request(access: Access, machine: &Machine, epoch: Epoch) -> Result<(), RouteError> {
+    access.check(&machine.settings, machine.life(), &machine.profile, epoch)?;
     let why = match access.port {
         Some(port) if machine.settings.image.as_str() == Settings::PROBE_IMAGE => {
             format!("the guest takes no connection: a probe has no port {port}")

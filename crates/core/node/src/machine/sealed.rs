@@ -22,7 +22,7 @@ pub(super) fn check(message: &Message, name: &Name, machine: &Machine) -> Result
     // A caller who has no right to the machine is not told what it is.
     match message {
         Message::Request { access, .. } => {
-            access.check(&machine.settings, machine.life(), &machine.profile)?
+            access.check_caller(&machine.settings, machine.life(), &machine.profile)?
         }
         Message::Command { command, .. } if leaves_unchanged(command) => return Ok(()),
         Message::Command { envelope, .. } => {

@@ -37,6 +37,8 @@ pub(super) struct Takeover {
     pub is_rescued: bool,
     /// The epoch of an awaited guest, if nobody has seen anything of a later one.
     pub unseen_since: Option<Epoch>,
+    /// Until when that guest's host may return.
+    pub awaited_until: Option<Instant>,
 }
 
 impl ActorContext {
@@ -178,8 +180,18 @@ impl ActorContext {
             machine.owner.as_ref().is_some_and(|it| it.host != self.lease.incarnation().host);
         // Only a release has this field.
         let unseen_since = awaits_guest.then_some(last.epoch).or(machine.unseen_since);
+        let awaited = machine.owner.as_ref().filter(|_| awaits_guest);
+        let awaited_until = awaited.and_then(|it| machines.host.absences.awaited_until(it.id));
         let Ok(machine) = claimed else { return Ok(Err(Fenced)) };
-        Ok(Ok(Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since }))
+        Ok(Ok(Takeover {
+            machine,
+            slot,
+            prefetched,
+            is_damaged,
+            is_rescued,
+            unseen_since,
+            awaited_until,
+        }))
     }
 
     /// Takes a slot for `machine`, unless the actor has one.
@@ -392,10 +404,12 @@ impl ActorContext {
         match message.command() {
             // The claim would begin a new epoch, in which a call that names this one could only be refused.
             _ if message.only_epoch(machine).is_some() => false,
+            _ if message.repeats_checkpoint(machine) => false,
             // To refuse an extension could cost the whole machine, and not only its guest.
             Some(Command::SetTimeout(_)) => machine.profile.timeout_unix_ms.is_some(),
             // A snapshot has no guest to lose.
             Some(command) => command.needs_guest() || sealed::is_sealed(machine),
+            // Even one that names this epoch does, since its client learns of the failover from the refusal.
             None => true,
         }
     }

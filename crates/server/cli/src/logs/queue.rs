@@ -127,7 +127,7 @@ impl<'a> MakeWriter<'a> for Queue {
 
     fn make_writer_for(&'a self, event: &Metadata) -> Line<'a> {
         match (event.target(), *event.level()) {
-            (roost_host::AUDIT_TARGET, _) => Line(self, Kind::Audit),
+            (roost_host::AUDIT_TARGET | roost_host::INTENT_TARGET, _) => Line(self, Kind::Audit),
             (_, Level::ERROR) => Line(self, Kind::Error),
             _ => self.make_writer(),
         }

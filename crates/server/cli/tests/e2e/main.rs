@@ -19,6 +19,7 @@ mod cache;
 mod checkpoints;
 mod collection;
 mod command_line;
+mod conditions;
 mod crash_monitor;
 mod damage;
 mod damage_of_every_kind;

@@ -36,7 +36,20 @@ def entry(name, kind, permissions):
     return dict(fields, name=name, type=kind, permissions=permissions)
 
 
+def unfinished_message():
+    start = b'{"event":{"start":{"pid":7,"offset":0,"hasTimeout":true}}}'
+    head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % (1 << 30)
+    return head + len(start).to_bytes(5, "big") + start + (16 << 20).to_bytes(5, "big") + b" " * (12 << 20)
+
+
+def long_error():
+    body = json.dumps({"code": "internal", "message": "x" * 1_000_000}).encode()
+    return ok(body).replace(b"200 OK", b"500 Error", 1)
+
+
 def answer(request):
+    if make := {b"StartOnce": unfinished_message, b"Remove": long_error}.get(request.split()[1].split(b"/")[-1]):
+        return make()
     return {
         b"junk": os.urandom(1 << 16),
         b"endless-head": b"HTTP/1.1 200 OK\r\nX: " + b"x" * (1 << 20),
@@ -57,6 +70,8 @@ while True:
     kept.append(connection)
     try:
         connection.settimeout(5)
-        connection.sendall(answer(connection.recv(1 << 16)))
+        rest = memoryview(answer(connection.recv(1 << 16)))
+        while rest:
+            rest = rest[connection.send(rest) :]
     except (OSError, IndexError):
         pass

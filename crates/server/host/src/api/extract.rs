@@ -1,6 +1,5 @@
 //! The parts of a call, checked. Whatever is wrong with one is told in Roost's own error shape.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, RawPathParams, Request};
@@ -8,18 +7,17 @@ use axum::response::{IntoResponse, Response};
 use http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use http::request::Parts;
 use http::{Extensions, HeaderMap, HeaderValue};
-use http_body_util::{LengthLimitError, Limited};
 use roost_listener::Connection;
-use roost_node::{Credential, Force, Node, REQUEST_DEADLINE, Target, time_to_refuse};
+use roost_node::{Conditions, Credential, Force, Node, REQUEST_DEADLINE, Target, time_to_refuse};
 use roost_types::{Code, Epoch, Error, Instant, Life, Name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use utoipa::IntoParams;
 
-use super::{Api, CallRoom, audit, undeclared};
-use crate::auth::Caller;
-use crate::body::gather;
+use super::account::Payer;
+use super::{Api, CallRoom, audit, if_life, request_body, undeclared};
+use crate::auth::{Caller, Verified};
 use crate::error::{error_response, starting};
 
 pub const MAX_BODY_BYTES: usize = 64 << 10;
@@ -63,7 +61,7 @@ fn latest_deadline(api: &Api, extensions: &Extensions) -> Instant {
     extensions.get::<ArrivedAt>().map_or_else(|| api.env.now(), |at| at.0) + REQUEST_DEADLINE
 }
 
-fn deadline(api: &Api, extensions: &Extensions) -> Instant {
+pub fn deadline(api: &Api, extensions: &Extensions) -> Instant {
     latest_deadline(api, extensions) - time_to_refuse(&api.env)
 }
 
@@ -112,8 +110,8 @@ impl FromRequestParts<Arc<Api>> for ProjectCall {
     }
 }
 
-/// A call with any token of the API's, which gives its handler nothing.
-pub struct AnyToken;
+/// A call with any token of the API's, which gives its handler only its caller.
+pub struct AnyToken(pub Verified);
 
 impl FromRequestParts<Arc<Api>> for AnyToken {
     type Rejection = Refused;
@@ -121,7 +119,7 @@ impl FromRequestParts<Arc<Api>> for AnyToken {
     async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Reply<Self> {
         let may =
             |it: &Caller| matches!(it, Caller::Operator | Caller::Project(_) | Caller::Tenant(_));
-        admit(parts, api, may).await.map(|_| Self)
+        admit(parts, api, may).await.map(|(_, caller)| Self(caller))
     }
 }
 
@@ -143,21 +141,18 @@ async fn admit(
     parts: &mut Parts,
     api: &Arc<Api>,
     may: impl FnOnce(&Caller) -> bool,
-) -> Reply<(Node, Caller)> {
+) -> Reply<(Node, Verified)> {
     let (node, deadline) = (api.node.get(), deadline(api, &parts.extensions));
-    let caller = api.tokens.identify(bearer(&parts.headers), node, deadline);
-    let caller = CallRoom::while_attended(&parts.extensions, caller).await;
-    let caller = caller.inspect_err(|_| audit::note_unchecked(parts, api))?;
-    let project = match caller {
-        Caller::Operator | Caller::Stranger => None,
-        _ => api.tokens.source_of(bearer(&parts.headers)).and_then(|it| it.project()),
-    };
-    Connection::attribute(&parts.extensions, &caller, || project.clone());
-    audit::note_caller(parts, api, &caller);
-    if !may(&caller) {
+    let verified = api.tokens.verify(bearer(&parts.headers), node, deadline);
+    let verified = CallRoom::while_attended(&parts.extensions, verified).await;
+    let verified = verified.inspect_err(|_| audit::note_unchecked(parts, api))?;
+    let (caller, project) = (verified.caller(), verified.project());
+    Connection::attribute(&parts.extensions, caller, || project.clone());
+    audit::note_caller(parts, &verified);
+    if !may(caller) {
         return Err(caller.refused(BEARER_HEADER).into());
     }
-    api.calls.admit(&parts.extensions, &caller, project.as_ref())?;
+    api.calls.admit(&parts.extensions, &verified)?;
     undeclared::refuse(&mut parts.extensions).await?;
     if project.is_some() && is_list(parts).await {
         api.calls.lists.wait(&api.env, &parts.extensions, project, deadline, false).await?;
@@ -166,9 +161,10 @@ async fn admit(
         WithinDeadline::from_request_parts(parts, api).await?;
     }
     let node = node.ok_or_else(starting)?.for_call(latest_deadline(api, &parts.extensions));
+    parts.extensions.insert(node.clone());
     let token = caller.project().and_then(|_| api.tokens.info(bearer(&parts.headers)?));
     let node = node.for_project(caller.project());
-    Ok((if let Some(token) = token { node.for_token(token.id) } else { node }, caller))
+    Ok((if let Some(token) = token { node.for_token(token.id) } else { node }, verified))
 }
 
 /// Whether a call reads, and names nothing in its path.
@@ -195,39 +191,48 @@ pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
 /// project. The machine's owner checks that it is the token's.
 pub struct MachineCall {
     pub node: Node,
-    caller: Caller,
+    caller: Verified,
     name: Name,
-    if_epoch: Option<Epoch>,
+    conditions: Conditions,
 }
 
 impl MachineCall {
     pub fn target(&self) -> Target<'_> {
-        Target { name: &self.name, if_epoch: self.if_epoch, life: self.credential().life() }
+        let Conditions { epoch, life } = self.conditions;
+        Target { name: &self.name, if_epoch: epoch, life: life.or(self.credential().life()) }
+    }
+
+    /// What its headers ask of the machine.
+    pub fn conditions(&self) -> Conditions {
+        self.conditions
+    }
+
+    pub fn caller(&self) -> &Verified {
+        &self.caller
     }
 
     /// What the caller's token is good for, which the machine's owner must check.
     pub fn credential(&self) -> Credential {
-        self.caller.for_calls(&self.name)
+        self.caller.caller().for_calls(&self.name)
     }
 
     /// Whose budgets the call spends: its token's, or for the operator its machine's.
     pub fn payer(&self) -> u64 {
-        let machine = (self.caller == Caller::Operator).then_some(&self.name);
-        BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.caller, machine))
+        Payer::of(&self.caller, Some(&self.name)).token
     }
 
     /// Whether the caller may change the machine's limits, as the operator and its project may.
     pub fn may_manage(&self) -> bool {
-        matches!(self.caller, Caller::Operator | Caller::Project(_))
+        matches!(self.caller.caller(), Caller::Operator | Caller::Project(_))
     }
 
     /// A machine token makes no machine but under a name that it is good for. This gives the only
     /// life of that name that it may begin.
     pub fn may_make(&self, name: Option<&Name>) -> Reply<Option<Life>> {
-        match name.map(|name| self.caller.for_calls(name)) {
+        match name.map(|name| self.caller.caller().for_calls(name)) {
             _ if self.may_manage() => Ok(None),
             Some(Credential::For(life)) => Ok(Some(life)),
-            _ => Err(self.caller.refused(BEARER_HEADER).into()),
+            _ => Err(self.caller.caller().refused(BEARER_HEADER).into()),
         }
     }
 }
@@ -241,20 +246,18 @@ pub struct Named {
     pub name: Name,
 }
 
-/// The header that makes a call on a machine conditional.
+/// The headers that make a call on a machine conditional.
 #[derive(IntoParams)]
-#[into_params(names("Roost-If-Epoch"), parameter_in = Header)]
+#[into_params(names("Roost-If-Epoch", "Roost-If-Life"), parameter_in = Header)]
+#[expect(dead_code, reason = "`MachineCall` reads them")]
 pub struct IfEpoch(
     /// The call gets 409, and does nothing, unless this is the machine's epoch.
     #[param(nullable = false, format = "uint64", maximum = 18446744073709551615u64)]
     Option<u64>,
+    /// A status's `Roost-Life`. The call gets 404, and does nothing, if a later machine has the name.
+    #[param(nullable = false, pattern = "^[0-9a-f]{1,16}$")]
+    Option<String>,
 );
-
-impl IfEpoch {
-    fn read(headers: &HeaderMap) -> Reply<Self> {
-        epoch_in(headers, "Roost-If-Epoch").map(Self)
-    }
-}
 
 /// The epoch in the header `name`, if there is such a header.
 pub fn epoch_in(headers: &HeaderMap, name: &str) -> Reply<Option<u64>> {
@@ -270,8 +273,9 @@ impl FromRequestParts<Arc<Api>> for MachineCall {
         let InPath(Named { name }) = InPath::from_request_parts(parts, api).await?;
         let (node, caller) =
             admit(parts, api, |caller| caller.for_calls(&name) != Credential::None).await?;
-        let if_epoch = IfEpoch::read(&parts.headers)?.0.map(Epoch);
-        Ok(Self { node, caller, name, if_epoch })
+        let epoch = epoch_in(&parts.headers, "Roost-If-Epoch")?.map(Epoch);
+        let life = if_life::read(&parts.headers, caller.caller().for_calls(&name).life())?;
+        Ok(Self { node, caller, name, conditions: Conditions { epoch, life } })
     }
 }
 
@@ -394,21 +398,12 @@ impl<T: DeserializeOwned, const MAX_BYTES: usize> FromRequest<Arc<Api>> for Inpu
     type Rejection = Refused;
 
     async fn from_request(request: Request, api: &Arc<Api>) -> Reply<Self> {
-        let deadline = deadline(api, request.extensions());
         let (head, body) = request.into_parts();
-        match api.env.timeout_at(deadline, gather(Limited::new(body, MAX_BYTES))).await {
-            // A client can hold its body back until its token has been revoked.
-            Ok(Ok(body)) => {
-                match api.tokens.identify(bearer(&head.headers), api.node.get(), deadline).await? {
-                    Caller::Stranger => Err(Caller::Stranger.refused(BEARER_HEADER).into()),
-                    _ => parse(&body).map(Self),
-                }
-            }
-            Ok(Err(error)) if error.is::<LengthLimitError>() => {
-                Err(Code::TooLarge.because(format!("a body may have {MAX_BYTES} bytes")).into())
-            }
-            Ok(Err(_)) => Err(bad("the body ended early")),
-            Err(_) => Err(Code::Unavailable.because("the body did not arrive in time").into()),
+        let (body, deadline) = request_body::read(api, &head.extensions, body, MAX_BYTES).await?;
+        // A client can hold its body back until its token has been revoked.
+        match api.tokens.identify(bearer(&head.headers), api.node.get(), deadline).await? {
+            Caller::Stranger => Err(Caller::Stranger.refused(BEARER_HEADER).into()),
+            _ => parse(&body).map(Self),
         }
     }
 }

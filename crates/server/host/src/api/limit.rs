@@ -3,8 +3,7 @@
 //! A call goes on after its client has hung up, so cutting connections would not bound them. One
 //! whose token is still being looked up has no room yet, and so ends when its client hangs up.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use http::{Extensions, Request};
@@ -14,22 +13,20 @@ use roost_node::{FairLimit, Portion, Quota};
 use roost_types::{Code, Env, Instant, Name, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::account::{Charge, Payer, SharedRoom};
 use super::extract::MAX_BODY_BYTES;
-use crate::auth::Caller;
+use crate::auth::{Caller, Verified};
 use crate::tuning::{
-    FORWARDED_BYTES, LISTS, OPERATORS_CALL_BYTES, PROJECTS_CALL_BYTES, TENANTS_CALL_BYTES, UPLOADS,
+    ANSWER_BYTES, LISTS, OPERATORS_CALL_BYTES, PROJECTS_ANSWER_BYTES, PROJECTS_CALL_BYTES,
+    TENANTS_CALL_BYTES, UPLOADS,
 };
 
 /// Counts the bytes that each caller's calls may keep, and the calls that keep far more than they bring.
 pub struct CallLimit {
     operator: FairLimit<u64>,
-    /// By project. A machine token that the operator made counts as a project of its own.
-    tenants: FairLimit<u64>,
-    /// Each project's share, by token.
-    projects: Mutex<HashMap<u64, FairLimit<u64>>>,
-    hasher: RandomState,
-    /// What calls on guests keep of their answers, by payer.
-    pub answers: Arc<FairLimit<u64>>,
+    tenants: SharedRoom,
+    /// What calls on guests keep of their answers.
+    pub answers: Arc<SharedRoom>,
     pub lists: Turns,
     pub uploads: Turns,
 }
@@ -42,12 +39,17 @@ pub struct Turns {
 }
 
 /// The room that one call needs, and that it has from when its caller is known.
+#[derive(Default)]
 pub struct CallRoom {
-    bytes: usize,
-    /// Its part of the host's room, and of its project's.
-    portions: OnceLock<(Portion<u64>, Option<Portion<u64>>)>,
+    /// What it is charged at once, unless it is part of a call that has paid.
+    bytes: Option<usize>,
+    /// How much of that is for its body.
+    body_bytes: usize,
+    caller: OnceLock<Verified>,
+    charges: Mutex<Charge>,
     turn: OnceLock<Portion<Option<Name>>>,
     hung_up: CancellationToken,
+    was_abandoned: AtomicBool,
 }
 
 /// How much of its body a call to `path` may keep in memory.
@@ -65,11 +67,20 @@ fn max_body_bytes(path: &str) -> usize {
 impl CallRoom {
     /// Notes what `call` needs. The result must be kept until the call has ended.
     pub fn attach(call: &mut Request<impl http_body::Body>) -> Arc<Self> {
-        let body_bytes = call.body().size_hint().upper().unwrap_or(u64::MAX);
-        let most = max_body_bytes(call.uri().path());
-        let bytes = request_bytes(call) + body_bytes.min(most as u64) as usize;
-        let (portions, turn, hung_up) = Default::default();
-        let room = Arc::new(Self { bytes, portions, turn, hung_up });
+        // A longer body of no stated length is charged as it comes.
+        let length = call.body().size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
+        let body_bytes = length.min(max_body_bytes(call.uri().path()) as u64) as usize;
+        let bytes = Some(request_bytes(call) + body_bytes);
+        Self { bytes, body_bytes, ..Self::default() }.attach_to(call)
+    }
+
+    /// The same, for a call that this host makes in order to carry out another.
+    pub fn attach_paid_for<B>(call: &mut Request<B>) -> Arc<Self> {
+        Self::default().attach_to(call)
+    }
+
+    fn attach_to<B>(self, call: &mut Request<B>) -> Arc<Self> {
+        let room = Arc::new(self);
         call.extensions_mut().insert(room.clone());
         room
     }
@@ -79,7 +90,12 @@ impl CallRoom {
         self.hung_up.clone().drop_guard()
     }
 
-    /// Waits for `work`, unless the client of `call` hangs up first.
+    /// Whether any work was cut short because the client had hung up.
+    pub fn was_abandoned(&self) -> bool {
+        self.was_abandoned.load(Relaxed)
+    }
+
+    /// Waits for `work`, unless the client of `call` hangs up first. It may have had effect by then.
     pub async fn while_attended<T>(
         call: &Extensions,
         work: impl Future<Output = Result<T>>,
@@ -88,7 +104,10 @@ impl CallRoom {
         tokio::select! {
             biased;
             outcome = work => outcome,
-            () = room.hung_up.cancelled() => Err(Code::Unavailable.because("the client has hung up")),
+            () = room.hung_up.cancelled() => {
+                room.was_abandoned.store(true, Relaxed);
+                Err(Code::Interrupted.because("the client has hung up"))
+            }
         }
     }
 }
@@ -97,40 +116,42 @@ impl CallLimit {
     pub fn new() -> Self {
         Self {
             operator: FairLimit::new(OPERATORS_CALL_BYTES),
-            tenants: FairLimit::new(TENANTS_CALL_BYTES),
-            projects: Mutex::default(),
-            hasher: RandomState::new(),
-            answers: FairLimit::new(FORWARDED_BYTES).into(),
+            tenants: SharedRoom::new(TENANTS_CALL_BYTES, PROJECTS_CALL_BYTES),
+            answers: SharedRoom::new(ANSWER_BYTES, PROJECTS_ANSWER_BYTES).into(),
             lists: Turns::new("lists", LISTS),
             uploads: Turns::new("uploads", UPLOADS),
         }
     }
 
-    /// Finds room for a call of `caller`, whose token may be one of a `project`'s, or refuses it at once.
-    pub fn admit(&self, call: &Extensions, caller: &Caller, project: Option<&Name>) -> Result<()> {
+    /// Finds room for a call of `caller`, or refuses it at once.
+    pub fn admit(&self, call: &Extensions, caller: &Verified) -> Result<()> {
         let Some(room) = call.get::<Arc<CallRoom>>() else { return Ok(()) };
-        let full = |who| Code::Overloaded.because(format!("{who} has too many calls under way"));
-        let token = self.hasher.hash_one(caller);
-        let portions = if *caller == Caller::Operator {
-            (self.operator.acquire(token, room.bytes).ok_or_else(|| full("this token"))?, None)
-        } else {
-            let project = project.map_or(token, |project| self.hasher.hash_one(project));
-            let within =
-                self.within(project, token, room.bytes).ok_or_else(|| full("this token"))?;
-            let share = self.tenants.acquire(project, room.bytes);
-            (share.ok_or_else(|| full("this host"))?, Some(within))
-        };
-        drop(room.portions.set(portions));
+        let Some(bytes) = room.bytes else { return Ok(()) };
+        *room.charges.lock() = self.charge(caller, bytes)?;
+        room.caller.get_or_init(|| caller.clone());
         Ok(())
     }
 
-    fn within(&self, project: u64, token: u64, bytes: usize) -> Option<Portion<u64>> {
-        let mut projects = self.projects.lock();
-        if projects.len() == projects.capacity() {
-            projects.retain(|_, tokens| !tokens.is_empty());
+    /// Finds room for the body of a call that was admitted, as it grows from one length to another.
+    pub fn admit_body(&self, call: &Extensions, from: usize, to: usize) -> Result<()> {
+        let Some(room) = call.get::<Arc<CallRoom>>() else { return Ok(()) };
+        let more = to.saturating_sub(from.max(room.body_bytes));
+        if let Some(caller) = room.caller.get().filter(|_| more > 0) {
+            room.charges.lock().extend(self.charge(caller, more)?);
         }
-        let tokens = projects.entry(project).or_insert_with(|| FairLimit::new(PROJECTS_CALL_BYTES));
-        tokens.acquire(token, bytes)
+        Ok(())
+    }
+
+    fn charge(&self, caller: &Verified, bytes: usize) -> Result<Charge> {
+        let payer = Payer::of(caller, None);
+        let charge = match caller.caller() {
+            Caller::Operator => {
+                self.operator.acquire(payer.token, bytes).map(|it| vec![it]).ok_or("this token")
+            }
+            _ => self.tenants.charge(payer, bytes),
+        };
+        charge
+            .map_err(|who| Code::Overloaded.because(format!("{who} has too many calls under way")))
     }
 }
 
@@ -186,7 +207,7 @@ mod tests {
     fn a_recipe_is_charged_in_full() {
         for path in ["/v1/images", "/v2/templates/app/builds/1"] {
             let mut call = Request::post(path).body(" ".repeat(1 << 20)).unwrap();
-            assert!(CallRoom::attach(&mut call).bytes > 1 << 20);
+            assert!(CallRoom::attach(&mut call).bytes > Some(1 << 20));
         }
     }
 }

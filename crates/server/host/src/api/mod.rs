@@ -1,5 +1,6 @@
 //! The API. Each route is declared once, and `/openapi.json` is made from the same declarations.
 
+mod account;
 mod audit;
 mod billing;
 mod builds;
@@ -13,6 +14,7 @@ mod extract;
 mod fleet;
 mod gone_hosts;
 mod guest;
+mod if_life;
 mod images;
 mod limit;
 mod links;
@@ -20,6 +22,7 @@ mod machine_list;
 mod machines;
 mod mcp;
 mod projects;
+mod request_body;
 mod secrets;
 mod services;
 mod stamps;
@@ -46,7 +49,7 @@ use roost_types::{Code, Env};
 use tokio_util::sync::CancellationToken;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub use self::audit::{ClientAddress, GuestCall, TARGET as AUDIT_TARGET};
+pub use self::audit::{ClientAddress, GuestCall, INTENT_TARGET, TARGET as AUDIT_TARGET};
 pub use self::extract::ArrivedAt;
 pub use self::fleet::check_health;
 use self::gone_hosts::LastSeen;
@@ -224,6 +227,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(mcp::routes())
         .fallback(no_path)
         .method_not_allowed_fallback(no_method)
+        .layer(axum::middleware::from_fn(if_life::reword))
         .layer(axum::middleware::from_fn(audit::record))
         .with_state(api)
 }

@@ -12,7 +12,7 @@ use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body
 use utoipa::IntoParams;
 
 use super::Api;
-use super::extract::{ArrivedAt, IfEpoch, MachineCall, Named, Reply, bad, bearer};
+use super::extract::{ArrivedAt, IfEpoch, MachineCall, Named, Reply, bad};
 use crate::error::{ErrorBody, starting};
 use crate::ingress::{Destination, Ingress};
 
@@ -72,8 +72,9 @@ async fn open(
 ) -> Reply<Response> {
     let (mut request, target) = (request.map(drop), call.target());
     let agreement = create_response_with_body(&request, Body::empty);
-    if agreement.is_err() || target.if_epoch.is_some() {
-        // A wrong machine or epoch is told of first, and wakes nothing.
+    // A wrong machine is told of first. Before format 8, no other host is sent a tunnel's conditions.
+    if agreement.is_err() || !api.env.formats().has_v8() && call.conditions() != Default::default()
+    {
         call.node.machine(call.target()).await?;
     }
     let mut response = agreement.map_err(|error| {
@@ -82,12 +83,9 @@ async fn open(
     })?;
     let ingress = request.extensions().get::<Arc<Ingress>>().ok_or_else(starting)?;
     let arrived = request.extensions().get::<ArrivedAt>().map_or_else(|| api.env.now(), |at| at.0);
-    let token = api.tokens.source_of(bearer(request.headers()));
+    let token = (call.credential(), call.caller().source().cloned());
     let mut tunnel =
-        ingress.open_tunnel(target.name, destination, (call.credential(), token), arrived).await?;
-    if target.if_epoch.is_some_and(|wanted| wanted != tunnel.epoch) {
-        return Err(Code::EpochMismatch.because("the machine has a new epoch").into());
-    }
+        ingress.open_tunnel(target.name, destination, token, call.conditions(), arrived).await?;
     response.headers_mut().extend(std::mem::take(&mut tunnel.headers));
     tokio::spawn(tunnel.carry(hyper::upgrade::on(&mut request)));
     Ok(response)

@@ -19,6 +19,7 @@ mod links;
 mod redact;
 mod repeats;
 mod source;
+mod verified;
 
 use std::sync::OnceLock;
 
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::links::Link;
 pub use self::repeats::TokenRequest;
 pub use self::source::Source;
+pub use self::verified::Verified;
 
 const PREFIX: &str = "e2b_";
 /// About 165 machines with the longest names, and 360 with generated ones.

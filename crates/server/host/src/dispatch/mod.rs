@@ -25,12 +25,12 @@ use tower_service::Service;
 
 use self::contained_body::ContainedBody;
 pub use self::late_requests::LateRequests;
-use self::own_host::IsAuditedAlready;
+use self::own_host::IsPartOfCall;
 pub use self::own_host::OwnHost;
 pub use self::request_log::RequestLog;
 use self::request_log::Subject;
 use crate::api::{ArrivedAt, CallRoom, ClientAddress, GuestCall, MCP_PATH, check_health};
-use crate::auth::{Caller, Tokens, is_public};
+use crate::auth::{Caller, is_public};
 use crate::body::{Body, boxed, is_open_ended, keep_until_end, whole};
 use crate::error::{Reason, error_response, spread_retries, starting};
 use crate::ingress::{
@@ -44,7 +44,6 @@ pub struct Dispatcher {
     pub env: Env,
     pub domain: String,
     pub entrance: Entrance,
-    pub tokens: Arc<Tokens>,
     pub poll_clock: Arc<PollClock>,
     pub request_log: RequestLog,
     pub api: Router,
@@ -170,8 +169,8 @@ impl Dispatcher {
         }
         agent::adopt_token(request.headers_mut(), port);
         let sender = client.sender(request.headers());
-        let audited = match request.extensions().get::<IsAuditedAlready>() {
-            None => GuestCall::begin(&self.tokens, id, (&machine, port), &mut request, sender),
+        let audited = match request.extensions().get::<IsPartOfCall>() {
+            None => GuestCall::begin(id, (&machine, port), &mut request, sender),
             Some(_) => None,
         };
         let node = || self.ingress.get().map(|ingress| ingress.node());
@@ -241,7 +240,10 @@ impl Dispatcher {
             request.headers_mut().insert(HOST, host);
         }
         let (method, uri) = (request.method().clone(), request.uri().clone());
-        let room = CallRoom::attach(&mut request);
+        let room = match request.extensions().get::<IsPartOfCall>() {
+            None => CallRoom::attach(&mut request),
+            Some(_) => CallRoom::attach_paid_for(&mut request),
+        };
         let _attending = room.attend();
         let mut api = self.api.clone();
         let call = id.follow(async move { api.call(request).await }).inspect(|_| drop(room));
@@ -300,7 +302,6 @@ mod tests {
             env: env.clone(),
             domain: String::new(),
             entrance: Entrance::default(),
-            tokens: Tokens::new("operator", "key", &[]).into(),
             poll_clock: PollClock::start(env).unwrap(),
             request_log: RequestLog::new(env.clone()),
             api: Router::new(),

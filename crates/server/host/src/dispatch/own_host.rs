@@ -19,9 +19,9 @@ use crate::body::Body;
 
 const PIPE_BYTES: usize = 64 << 10;
 
-/// Marks a request that only carries out a call of the API, which has an audit line of its own.
+/// Marks a request that only carries out a call of the API, which has its room and its audit line already.
 #[derive(Clone)]
-pub struct IsAuditedAlready;
+pub struct IsPartOfCall;
 
 /// Each request goes the whole way that a client's does, so it meets the same checks. One that has a
 /// [`ClientAddress`] counts as that client's own.
@@ -38,7 +38,7 @@ impl crate::api::OwnHost for OwnHost {
         let service = service_fn(move |request| {
             let (dispatcher, mut request) = (dispatcher.clone(), ClientBody::wrap(request, None));
             if client.is_none() {
-                request.extensions_mut().insert(IsAuditedAlready);
+                request.extensions_mut().insert(IsPartOfCall);
             }
             let from = client.unwrap_or(Ipv4Addr::LOCALHOST.into());
             async move { Ok::<_, Infallible>(dispatcher.respond(request, from, arrived).await) }

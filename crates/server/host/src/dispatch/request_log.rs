@@ -8,7 +8,7 @@ use roost_types::{Env, TraceId};
 use tracing::Level;
 
 use crate::error::Reason;
-use crate::tuning::{INFO_LINE_BURST, INFO_LINES_PER_S, SLOW_WAKE};
+use crate::tuning::{INFO_LINE_BURST, INFO_LINES_PER_S, MAX_LOGGED_TEXT_BYTES, SLOW_WAKE};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("roost-request-id");
 
@@ -46,7 +46,9 @@ impl RequestLog {
         let error = response.extensions().get::<Reason>();
         let (machine, method, path) = match subject {
             Subject::Machine(name) => (Some(name), None, None),
-            Subject::Call(method, path) => (None, Some(method.as_str()), Some(path)),
+            Subject::Call(method, path) => {
+                (None, Some(start_of(method.as_str())), Some(start_of(path)))
+            }
         };
         let is_trouble = match error {
             Some(_) => response.status().is_server_error() && path != Some("/healthz"),
@@ -62,7 +64,7 @@ impl RequestLog {
                     method,
                     path,
                     status = response.status().as_u16(),
-                    error = error.map(|error| error.message.as_str()),
+                    error = error.map(|error| start_of(&error.message)),
                     owner = header("roost-host"),
                     wake = header("roost-wake"),
                     took_us = took.as_micros() as u64,
@@ -76,4 +78,9 @@ impl RequestLog {
             write_at!(Level::DEBUG);
         }
     }
+}
+
+/// A guest or a client may have chosen this text, and its length.
+fn start_of(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES)]
 }

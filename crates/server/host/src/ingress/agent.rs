@@ -18,7 +18,7 @@ use roost_agent::protocol::{
     BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER,
 };
 use roost_listener::guessing::{WatchedClient, is_for_output};
-use roost_node::{MachineInfo, MachineState, Node, Permit, Target, Transition};
+use roost_node::{MachineInfo, MachineState, Node, Permit, Standing, Target, Transition};
 use roost_peer::{Content, Recipient};
 use roost_types::{Code, Env, Instant, Name, Result, Settings};
 
@@ -35,8 +35,6 @@ use crate::tuning::{HEALTH_IN_DOUBT_FOR, HEALTH_POLL_INTERVAL, STREAM_TIMEOUT_MA
 pub const PORT: Option<u16> = Some(Settings::AGENT_PORT);
 /// Asks an agent to give the connection to a new SSH server.
 pub(super) const SSH_REQUEST: &str = "GET /ssh HTTP/1.1\r\nhost: agent\r\n\r\n";
-/// Has the machine's owner refuse a request for its agent, unless this is the epoch.
-pub const IF_EPOCH: HeaderName = HeaderName::from_static("if-epoch");
 /// How the SDKs are told that a machine is missing.
 pub const NO_SANDBOX: &str = "a running sandbox was not found: ";
 const TRAFFIC_TOKEN: HeaderName = HeaderName::from_static("e2b-traffic-access-token");
@@ -91,9 +89,9 @@ pub(super) fn path_of(request: &RequestHead) -> &str {
     str::from_utf8(target).unwrap_or_default()
 }
 
-/// Whether a request is one with which its client could run any command.
+/// Whether a request is one with which its client could run any command, or end those that run.
 pub fn runs_commands(port: Option<u16>, request: &Parts) -> bool {
-    port == PORT || port == interpreter::PORT && request.uri.path() == "/execute"
+    port == PORT || port == interpreter::PORT && interpreter::has_path(request.uri.path())
 }
 
 /// Whether a request begins, joins or signals a command, or touches a file. Input and polls are too many.
@@ -279,25 +277,13 @@ pub fn is_upload(request: &RequestHead) -> bool {
     ["POST /files?", "POST /files "].iter().any(|start| request.bytes.starts_with(start.as_bytes()))
 }
 
-/// Refuses a request whose [`IF_EPOCH`] is not the epoch that would answer it.
-pub fn check_epoch(request: &RequestHead, permit: &Permit) -> Result<()> {
-    let mut lines = request.bytes.split(|byte| *byte == b'\n').take_while(|_| request.port == PORT);
-    let epoch = permit.epoch();
-    match lines.find_map(|line| line.strip_prefix(b"if-epoch: ")) {
-        Some(wanted) if wanted.trim_ascii() != epoch.0.to_string().as_bytes() => {
-            Err(Code::EpochMismatch.because(format!("the machine is in epoch {epoch}")))
-        }
-        _ => Ok(()),
-    }
-}
-
 /// Whether a request starts a command or runs code.
 pub fn takes_environment(request: &RequestHead, permit: &Permit) -> bool {
     let is_start = request.port == PORT
         && (request.bytes.starts_with(b"POST /process.Process/Start")
             || request.bytes == SSH_REQUEST);
     // The interpreter takes no call without that header, so a public sandbox runs no stranger's code.
-    is_start || interpreter::is_call(request) && permit.has_token()
+    is_start || interpreter::is_call(request) && permit.standing() == Standing::Holder
 }
 
 /// The head of such a request, with its machine's environment.

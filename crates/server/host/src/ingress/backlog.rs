@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::{StreamExt, stream};
-use roost_node::FairLimit;
+use roost_node::{FairLimit, Standing};
 use roost_peer::{Broken, Content};
 use roost_types::Name;
 
@@ -16,7 +16,7 @@ use crate::tuning::{BACKLOG_BYTES, BODY_READ_BYTES, UPSTREAM_BYTES};
 const STREAM_BYTES: usize = BODY_READ_BYTES + UPSTREAM_BYTES;
 
 /// Counted as the requests in flight are.
-pub struct Backlog(Arc<FairLimit<(Name, bool)>>);
+pub struct Backlog(Arc<FairLimit<(Name, Standing)>>);
 
 impl Default for Backlog {
     fn default() -> Self {
@@ -27,7 +27,7 @@ impl Default for Backlog {
 impl Backlog {
     /// Makes a stream take up room from when it gives a piece until it waits for its client again.
     /// If there is none, it breaks.
-    pub fn limit(&self, holder: &(Name, bool), content: Content) -> Content {
+    pub fn limit(&self, holder: &(Name, Standing), content: Content) -> Content {
         let Content::Stream(mut pieces) = content else { return content };
         let (limit, holder, mut room) = (self.0.clone(), holder.clone(), None);
         let limited = stream::poll_fn(move |context| {
@@ -55,7 +55,7 @@ mod tests {
         let backlog = Backlog::default();
         let begin = |name: &str| {
             let pieces = stream::iter([Ok(Piece::Data("piece".into()))]).chain(stream::pending());
-            let holder = (name.parse().unwrap(), true);
+            let holder = (name.parse().unwrap(), Standing::Holder);
             let mut pieces = backlog.limit(&holder, Content::Stream(pieces.boxed())).into_stream();
             pieces.next().now_or_never()??.ok().map(|_| pieces)
         };

@@ -1,7 +1,6 @@
 //! What a guest is told of a request's client, in `X-Forwarded-For`, `-Host` and `-Proto`.
 
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use http::{HeaderMap, HeaderName};
 use ipnet::IpNet;
@@ -39,20 +38,6 @@ impl Client {
         let said = || headers.get_all(FORWARDED_FOR).iter().next_back()?.to_str().ok();
         let last = self.is_trusted.then(said).flatten().and_then(|it| it.rsplit(',').next());
         last.and_then(|it| it.trim().parse().ok()).unwrap_or(self.address)
-    }
-}
-
-/// Whoever puts this in a request's extensions learns whether its token was good.
-#[derive(Default)]
-pub struct Admission(AtomicBool);
-
-impl Admission {
-    pub(super) fn grant(&self) {
-        self.0.store(true, Relaxed);
-    }
-
-    pub fn is_granted(&self) -> bool {
-        self.0.load(Relaxed)
     }
 }
 

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_node::{Credential, RouteError, Wake};
+use roost_node::{Conditions, Credential, RouteError, Wake};
 use roost_peer::{Content, Message};
-use roost_types::codec::Format;
-use roost_types::{Epoch, HostName, Name, TraceId};
+use roost_types::codec::{DecodeError, Format};
+use roost_types::{Epoch, Formats, HostName, Name, TraceId};
 use serde::{Deserialize, Serialize};
 
 /// A request's head, and what was decided about the request when it arrived.
@@ -25,9 +25,37 @@ pub struct RequestHead {
     /// The head in HTTP/1.1, including the empty line.
     pub bytes: Bytes,
     pub framing: Framing,
+    #[serde(skip)]
+    pub conditions: Conditions,
+}
+
+/// A head that has conditions. New in format 8.
+#[derive(Serialize, Deserialize)]
+struct ConditionalHead(RequestHead, Conditions);
+
+impl Format for ConditionalHead {
+    const NAME: &'static str = RequestHead::NAME;
+    const VERSION: u8 = 4;
 }
 
 impl RequestHead {
+    /// Its bytes for a peer. Before format 8, only the conditions that are among its headers get there.
+    pub fn pack(&self, formats: &Formats) -> Bytes {
+        match formats.has_v8() && self.conditions != Conditions::default() {
+            true => ConditionalHead(self.clone(), self.conditions).encode().into(),
+            false => self.encode().into(),
+        }
+    }
+
+    pub fn unpack(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.first() == Some(&ConditionalHead::VERSION) {
+            let ConditionalHead(head, conditions) = ConditionalHead::decode(bytes)?;
+            return Ok(Self { conditions, ..head });
+        }
+        let head = Self::decode(bytes)?;
+        Ok(Self { conditions: super::conditions::read(head.port, &head.bytes), ..head })
+    }
+
     /// Whether it is a GET or a HEAD, and so may reach its guest twice.
     pub fn is_safe(&self) -> bool {
         self.bytes.starts_with(b"GET ") || self.bytes.starts_with(b"HEAD ")
@@ -111,13 +139,36 @@ mod tests {
             let (bytes, framing) = ("GET / HTTP/1.1\r\n\r\n".into(), Framing::Length(7));
             let machine = "vole".parse().unwrap();
             let (id, credential) = (TraceId(1), Credential::None);
-            let head = RequestHead { id, machine, port: None, credential, bytes, framing };
+            let head = RequestHead { id, machine, port: None, credential, bytes, framing, conditions: Conditions::default() };
             let route_error = pack(Err(RouteError::Moved(None))).head;
             for mut bytes in [head.encode(), route_error.into(), [&[1, 0], &junk[..]].concat()] {
                 *at.get_mut(&mut bytes) = byte;
-                drop((RequestHead::decode(&bytes), unpack(Message::bare(bytes))));
+                drop((RequestHead::unpack(&bytes), unpack(Message::bare(bytes))));
             }
         }
+    }
+
+    #[test]
+    fn a_tunnels_conditions_cross_from_format_8_and_an_agents_in_any() {
+        use roost_types::FleetFormat;
+
+        let conditions = Conditions { epoch: Some(Epoch(7)), life: None };
+        let tunnel = RequestHead {
+            id: TraceId(1),
+            machine: "vole".parse().unwrap(),
+            port: None,
+            credential: Credential::Operator,
+            bytes: Bytes::new(),
+            framing: Framing::Tunnel,
+            conditions,
+        };
+        let bytes = "GET / HTTP/1.1\r\nif-epoch: 7\r\n\r\n".into();
+        let call = RequestHead { port: crate::ingress::agent::PORT, bytes, ..tunnel.clone() };
+        let formats = Formats::up_to(FleetFormat::V8);
+        assert!(RequestHead::decode(&tunnel.pack(&formats)).is_ok());
+        assert_eq!(RequestHead::unpack(&call.pack(&formats)), Ok(call));
+        formats.advance_to(FleetFormat::V8);
+        assert_eq!(RequestHead::unpack(&tunnel.pack(&formats)), Ok(tunnel));
     }
 
     #[test]
@@ -125,6 +176,7 @@ mod tests {
         use roost_fixtures::{Kept, check_format};
 
         check_format::<RequestHead>("forwarded-request", Kept::Sent);
+        check_format::<ConditionalHead>("forwarded-conditional-request", Kept::Sent);
         check_format::<Outcome>("forwarded-answer", Kept::Sent);
     }
 }

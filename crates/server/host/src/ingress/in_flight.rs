@@ -1,7 +1,7 @@
 //! The concurrency limit on requests in flight at this host, in all and for each machine.
 
 use futures::StreamExt;
-use roost_node::{Credential, FairLimit, Portion};
+use roost_node::{FairLimit, Portion, Standing};
 use roost_peer::ContentStream;
 use roost_types::{Code, Name, Result};
 
@@ -9,11 +9,11 @@ use crate::tuning::IN_FLIGHT;
 
 /// Counts the requests in flight. Those with no token are counted apart for each machine, so that
 /// they cannot shut out its owner.
-pub struct InFlight(FairLimit<(Name, bool)>);
+pub struct InFlight(FairLimit<(Name, Standing)>);
 
 /// Counts one request as in flight, from its arrival to the end of its response.
 pub struct InFlightGuard {
-    _portion: Portion<(Name, bool)>,
+    _portion: Portion<(Name, Standing)>,
 }
 
 impl Default for InFlight {
@@ -24,8 +24,8 @@ impl Default for InFlight {
 
 impl InFlight {
     /// Admits one more request for `machine`, or refuses it at once.
-    pub fn acquire(&self, machine: &Name, credential: Credential) -> Result<InFlightGuard> {
-        match self.0.acquire((machine.clone(), credential == Credential::None), 1) {
+    pub fn acquire(&self, machine: &Name, standing: Standing) -> Result<InFlightGuard> {
+        match self.0.acquire((machine.clone(), standing), 1) {
             Some(_portion) => Ok(InFlightGuard { _portion }),
             None if self.count() >= IN_FLIGHT.total => {
                 Err(Code::Overloaded.because("this host has too many requests in flight"))
@@ -60,7 +60,7 @@ mod tests {
         let in_flight = InFlight::default();
         let fill = |name: &str| -> Vec<InFlightGuard> {
             let name = name.parse().unwrap();
-            std::iter::from_fn(|| in_flight.acquire(&name, Credential::Operator).ok()).collect()
+            std::iter::from_fn(|| in_flight.acquire(&name, Standing::Holder).ok()).collect()
         };
         let guards: Vec<_> = (0..260).map(|number| fill(&format!("m{number}"))).collect();
         let counts: Vec<_> = guards.iter().map(Vec::len).collect();
@@ -73,8 +73,8 @@ mod tests {
     #[test]
     fn strangers_leave_room_for_those_who_have_a_token() {
         let (in_flight, name) = (InFlight::default(), "vole".parse().unwrap());
-        let stranger = || in_flight.acquire(&name, Credential::None).ok();
+        let stranger = || in_flight.acquire(&name, Standing::Stranger).ok();
         let _strangers = Vec::from_iter(std::iter::from_fn(stranger));
-        assert!(in_flight.acquire(&name, Credential::Operator).is_ok());
+        assert!(in_flight.acquire(&name, Standing::Holder).is_ok());
     }
 }

@@ -9,6 +9,7 @@
 pub mod agent;
 mod backlog;
 mod client;
+pub mod conditions;
 mod cut_off;
 mod forward;
 mod grant;
@@ -33,26 +34,24 @@ mod usage;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::request::Parts;
 use http::{HeaderValue, Method, Request, Response};
 use roost_listener::{ClientBody, Connection, Pings};
 use roost_node::{
-    Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Target,
+    Credential, FairLimit, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall, Standing, Target,
     time_to_refuse,
 };
 use roost_peer::{
     Broken, Content, ContentStream, Message, PeerClient, Receipt, Recipient, RequestBody,
 };
-use roost_types::codec::Format;
 use roost_types::{CallError, Code, Env, IncarnationId, Instant, Name, Result, TraceId};
 
 use tokio_util::task::TaskTracker;
 
 use self::backlog::Backlog;
-pub use self::client::{Admission, Client, Entrance, claims_tls};
+pub use self::client::{Client, Entrance, claims_tls};
 use self::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use self::grant::{Basis, Grant};
 pub use self::headers::{EPOCH, TOKEN, drop_shared_cookies, machine_addressed};
@@ -64,7 +63,8 @@ use self::response::{Upload, to_client};
 use self::signed_urls::Searches;
 pub use self::signed_urls::SignedUrl;
 pub use self::tunnel::Destination;
-use crate::auth::{Caller, Link, Tokens, is_public};
+use crate::api::GuestCall;
+use crate::auth::{Caller, Link, Tokens, Verified, is_public};
 use crate::body::Body;
 use crate::metrics::WaitHistograms;
 use crate::secrets::Keyring;
@@ -79,7 +79,7 @@ pub struct Ingress {
     keyring: Arc<Keyring>,
     in_flight: InFlight,
     /// Counted as the requests in flight are.
-    forwarded_bytes: FairLimit<(Name, bool)>,
+    forwarded_bytes: FairLimit<(Name, Standing)>,
     backlog: Backlog,
     searches: Searches,
     uploads: TaskTracker,
@@ -139,14 +139,14 @@ impl Ingress {
             (deadline_of_request(&self.env, arrived), request.into_parts());
         let (project, credential, grant) =
             self.authorize(machine, port, &request, deadline).await?;
-        request.extensions.get::<Arc<Admission>>().inspect(|it| it.grant());
         let forbids_frames = credential != Credential::None
             && links::may_be_visit_or_frame(&request)
             && links::has_cookie(&request.headers);
         request.headers.remove(TOKEN);
         self.tokens.redact(&mut request.headers);
         self.node.check_pace()?;
-        let guard = self.in_flight.acquire(machine, self.node.standing_at(machine, credential))?;
+        let standing = self.node.standing_at(machine, credential);
+        let guard = self.in_flight.acquire(machine, standing)?;
         if port == agent::PORT && request.uri.path() == "/health" {
             let target = Target { life: credential.life(), ..machine.into() };
             let node = self.node.clone().for_project(project);
@@ -160,7 +160,7 @@ impl Ingress {
             return Err(Code::Unavailable.because("the request waited too long for this host"));
         }
         let within = GATHER_TIMEOUT.min((deadline - self.env.now()) / 2);
-        let has_token = credential != Credential::None;
+        let has_token = standing == Standing::Holder;
         let upload = (framing != Framing::Length(0))
             .then(|| Upload::of(&incoming, &request.headers, &self.uploads));
         let received = request_body::receive(incoming, &self.tokens, within, has_token).await;
@@ -180,9 +180,18 @@ impl Ingress {
         // wait long.
         drop(request);
         let limit = |content| grant::limit(grant.as_deref(), content);
+        let conditions = conditions::read(port, &bytes);
         let mut routed = RoutedRequest {
             ingress: self,
-            head: RequestHead { id, machine: machine.clone(), port, credential, bytes, framing },
+            head: RequestHead {
+                id,
+                machine: machine.clone(),
+                port,
+                credential,
+                bytes,
+                framing,
+                conditions,
+            },
             body: limit(content).into(),
             client,
             is_safe,
@@ -229,21 +238,22 @@ impl Ingress {
     ) -> Result<(Option<Name>, Credential, Option<Box<Grant>>)> {
         let token = request.headers.get(TOKEN).map(HeaderValue::as_bytes);
         let Self { env, node, tokens, .. } = self;
-        let mut caller = tokens.identify(token, Some(node), deadline).await?;
-        if let (Caller::Sandbox(name, life), Some(token)) = (&caller, token)
+        let mut verified = tokens.verify(token, Some(node), deadline).await?;
+        if let (Caller::Sandbox(name, life), Some(token)) = (verified.caller(), token)
             && name == machine
             && (agent::runs_commands(port, request) && tokens.is_for_traffic(token)
                 || !tokens.fits_machine(env, node, token, (name, *life), deadline).await?)
         {
-            caller = Caller::Stranger;
+            verified = Verified::STRANGER;
         }
-        let token = token.filter(|_| !matches!(caller, Caller::Operator | Caller::Stranger));
-        let source = tokens.source_of(token);
-        Connection::attribute(&request.extensions, &caller, || source.as_ref()?.project());
+        let caller = verified.caller();
+        Connection::attribute(&request.extensions, caller, || verified.project());
         let credential = caller.at_address(machine);
         let grant = |basis| Some(Grant::new(env, node, basis));
         if credential != Credential::None {
-            Ok((caller.project(), credential, source.map(Basis::Secret).and_then(grant)))
+            request.extensions.get::<Arc<GuestCall>>().inspect(|it| it.admit(&verified));
+            let basis = verified.source().cloned().map(Basis::Secret);
+            Ok((caller.project(), credential, basis.and_then(grant)))
         } else if port == agent::PORT {
             Err(caller.refused("X-Access-Token"))
         } else if is_public(&self.env, || Some(&self.node), machine, port, deadline).await {
@@ -268,7 +278,7 @@ impl Ingress {
         deadline: Instant,
         receipt: Receipt<'_>,
     ) -> Message {
-        let Ok(head) = RequestHead::decode(&message.head) else {
+        let Ok(head) = RequestHead::unpack(&message.head) else {
             let error = Code::Unavailable.because("the hosts run versions that do not fit");
             return forward::pack(Err(RouteError::Failed(error)));
         };
@@ -288,7 +298,7 @@ impl Ingress {
         let standing = self.node.standing_at(&head.machine, head.credential);
         let guard = self.in_flight.acquire(&head.machine, standing).map_err(RouteError::Failed)?;
         let bytes = if let Content::Whole(body) = &content { body.len() } else { 0 };
-        let holder = (head.machine.clone(), standing == Credential::None);
+        let holder = (head.machine.clone(), standing);
         let content = self.backlog.limit(&holder, content);
         // The head is kept twice: as it came, and as it was decoded.
         let _room = self.forwarded_bytes.acquire(holder, 2 * head.bytes.len() + bytes).ok_or_else(
@@ -379,7 +389,13 @@ impl RoutedCall for RoutedRequest<'_> {
 
     async fn there(&mut self, route: Route) -> Result<GuestResponse, RouteError> {
         self.has_heard_host = false;
-        let (peer_client, encoded) = (&self.ingress.peer_client, Bytes::from(self.head.encode()));
+        let Ingress { env, peer_client, .. } = self.ingress;
+        if !env.formats().has_v8()
+            && let Some(outcome) = Box::pin(self.spare_from_older_host(route)).await
+        {
+            return outcome;
+        }
+        let encoded = self.head.pack(env.formats());
         let outcome = peer_client
             .forward_for(
                 self.client.clone(),

@@ -16,7 +16,7 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use roost_driver::GuestError;
 use roost_listener::guessing::{Delivery, Hearer, Unanswered};
-use roost_node::{Access, Credential, Permit, RouteError, Wake};
+use roost_node::{Access, Permit, RouteError, Standing, Wake};
 use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, Recipient, RequestBody};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
@@ -42,9 +42,10 @@ pub async fn call_guest(
     recipient: Option<Arc<dyn Recipient>>,
 ) -> Result<GuestResponse, RouteError> {
     let Ingress { env, node, .. } = ingress;
-    let (port, credential, wakes) =
-        (request.port, request.credential, super::agent::wakes(request));
-    let access = Access { deadline, port, credential, wakes };
+    let RequestHead { port, credential, conditions, .. } = *request;
+    // A public port is open only to HTTP.
+    let (wakes, needs_token) = (agent::wakes(request), request.framing == Framing::Tunnel);
+    let access = Access { deadline, port, credential, wakes, needs_token, conditions };
     let mut permit = node.admit(&request.machine, access).await?;
     if super::usage::is_asked_for(request) {
         permit.mark_as_no_activity();
@@ -158,22 +159,12 @@ async fn head_for_guest(
     permit: &Permit,
     deadline: Instant,
 ) -> Result<Bytes, RouteError> {
-    agent::check_epoch(request, permit).map_err(RouteError::Failed)?;
     if !agent::takes_environment(request, permit) {
         return Ok(request.bytes.clone());
     }
     let head = agent::with_environment(request, permit, &ingress.keyring);
     let head = Box::pin(ingress.env.timeout_at(deadline, head));
     head.await.map_err(|_| too_late())?.map_err(RouteError::Failed)
-}
-
-/// A public port is open only to HTTP, whatever token has come with a tunnel.
-fn check_tunnel(request: &RequestHead, permit: &Permit) -> Result<(), RouteError> {
-    if request.framing == Framing::Tunnel && !permit.has_token() {
-        let why = format!("this token has no machine {}", request.machine);
-        return Err(RouteError::Failed(Code::NotFound.because(why)));
-    }
-    Ok(())
 }
 
 /// Sends the request, and returns the response head and its connection. The lease has been checked
@@ -183,15 +174,14 @@ async fn send_request(
     permit: &Permit,
     needs_new: bool,
 ) -> Result<Result<(GuestConnection, Head), Setback>, RouteError> {
-    check_tunnel(request, permit)?;
     let head = head_for_guest(ingress, request, permit, deadline).await?;
     let (env, pool) = (&ingress.env, permit.attachment::<GuestPool>());
-    let lane = pool.lane(request);
+    let lane = pool.lane(request, permit.standing());
     let admitted = lane.admit(env, permit, request.port, deadline).await;
     let mut ticket = admitted.map_err(RouteError::Failed)?;
     let kind = Kind::of(request, permit);
     loop {
-        if request.credential == Credential::None && permit.guest().is_crowded() {
+        if permit.standing() == Standing::Stranger && permit.guest().is_crowded() {
             return Ok(Err(Setback::NotListening(
                 Code::Unavailable,
                 "too many connections".into(),

@@ -1,6 +1,6 @@
 //! The pool of idle connections to one guest, and the limit on its concurrent requests.
 
-use roost_node::{Credential, GuestQueue, MAX_GUEST_CONCURRENCY, Permit, QueueTicket};
+use roost_node::{GuestQueue, MAX_GUEST_CONCURRENCY, Permit, QueueTicket, Standing};
 use roost_types::{Env, Instant, Result};
 use tokio::sync::Notify;
 
@@ -68,9 +68,9 @@ impl Lane {
 }
 
 impl GuestPool {
-    pub fn lane(&self, request: &RequestHead) -> &Lane {
-        match (request.port, request.credential) {
-            (_, Credential::None) => &self.without_token,
+    pub fn lane(&self, request: &RequestHead, standing: Standing) -> &Lane {
+        match (request.port, standing) {
+            (_, Standing::Stranger) => &self.without_token,
             (agent::PORT, _) if agent::is_input(request) => &self.agent_input,
             (agent::PORT, _) if agent::is_upload(request) => &self.agent_uploads,
             (agent::PORT, _) => &self.agent,
@@ -98,7 +98,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::FutureExt;
-    use roost_node::{GuestActivity, GuestGauge, REQUEST_DEADLINE};
+    use roost_node::{Credential, GuestActivity, GuestGauge, REQUEST_DEADLINE};
     use roost_types::TokioTimeRuntime;
 
     use super::super::forward::Framing;
@@ -132,8 +132,10 @@ mod tests {
                 credential: Credential::Operator,
                 bytes: format!("{line} HTTP/1.1\r\n\r\n").into(),
                 framing: Framing::Chunked,
+                conditions: Default::default(),
             };
-            let (queue, deadline) = (&pool.lane(&request).queue, env.now() + REQUEST_DEADLINE);
+            let (queue, deadline) =
+                (&pool.lane(&request, Standing::Holder).queue, env.now() + REQUEST_DEADLINE);
             let ticket = queue.admit(&env, &Opaque, request.port, deadline).now_or_never();
             ticket.map(std::mem::forget).is_some()
         };

@@ -15,9 +15,9 @@ use http::{HeaderMap, StatusCode};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use roost_listener::SEND_BUFFERS;
-use roost_node::Credential;
+use roost_node::{Conditions, Credential};
 use roost_peer::{Broken, Content, ContentStream, Piece};
-use roost_types::{Code, Epoch, Instant, Name, Result, TraceId};
+use roost_types::{Code, Instant, Name, Result, TraceId};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
@@ -49,7 +49,6 @@ pub enum Destination {
 
 /// A tunnel that has reached its guest, and waits for its client's connection.
 pub struct Tunnel {
-    pub epoch: Epoch,
     /// Those that come with any answer of a guest's.
     pub headers: HeaderMap,
     /// If this is dropped before [`END`], the guest gets a reset.
@@ -64,6 +63,7 @@ impl Ingress {
         machine: &Name,
         destination: Destination,
         (credential, token): (Credential, Option<Source>),
+        conditions: Conditions,
         arrived: Instant,
     ) -> Result<Tunnel> {
         self.node.check_pace()?;
@@ -79,7 +79,15 @@ impl Ingress {
         };
         let id = TraceId::current().unwrap_or_else(|| TraceId(self.env.random()));
         let (framing, deadline) = (Framing::Tunnel, deadline_of_request(&self.env, arrived));
-        let head = RequestHead { id, machine: machine.clone(), port, credential, bytes, framing };
+        let head = RequestHead {
+            id,
+            machine: machine.clone(),
+            port,
+            credential,
+            bytes,
+            framing,
+            conditions,
+        };
         let body = grant::limit(grant.as_deref(), Content::Stream(sent.boxed())).into();
         let mut routed = RoutedRequest {
             ingress: self,
@@ -92,11 +100,13 @@ impl Ingress {
         };
         let GuestResponse { head, content } =
             self.node.dispatch(machine, deadline, &mut routed).await?;
+        // An owner has not been told of the conditions before format 8.
+        conditions.check_epoch(head.epoch)?;
         check_accepted(machine, &head.bytes)?;
         let (waited, mut headers) = (self.note_answer(machine, &head, arrived), HeaderMap::new());
         response::add_own_headers(&mut headers, &head, waited);
         let from_guest = guard.attach_to(grant::limit(grant.as_deref(), content).into_stream());
-        Ok(Tunnel { epoch: head.epoch, headers, to_guest, from_guest })
+        Ok(Tunnel { headers, to_guest, from_guest })
     }
 }
 

@@ -32,6 +32,7 @@ impl Ingress {
             credential: Credential::For(life),
             bytes: REQUEST.into(),
             framing: Framing::Length(0),
+            conditions: Default::default(),
         };
         let body = Content::Whole(Default::default()).into();
         let mut routed = RoutedRequest {

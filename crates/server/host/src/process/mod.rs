@@ -239,7 +239,6 @@ fn dispatcher(
             has_tls: args.tls_cert.is_some(),
             trusted_proxies: args.trusted_proxies.clone(),
         },
-        tokens: api.tokens.clone(),
         poll_clock,
         request_log: RequestLog::new(env.clone()),
         api: api::router(api.clone()),

@@ -27,7 +27,7 @@ pub(super) use self::packs::{by_commit, kept_packs, union};
 pub(crate) use self::unknown_makers::project_of_key;
 pub use self::usage::ProjectUsage;
 use super::Node;
-use crate::admission::Credential;
+use crate::admission::{Credential, Standing};
 use crate::project_checks::no_project;
 use crate::tuning::api::PROJECT_READS_AT_ONCE;
 
@@ -90,16 +90,21 @@ impl Node {
         if self.project.is_some() { stored.unqualified() } else { stored.clone() }
     }
 
-    /// What `credential` counts as in the limits on requests for `machine`. If the replica shows that to
-    /// be another project's, it gets only the room of a client with no token.
-    pub fn standing_at(&self, machine: &Name, credential: Credential) -> Credential {
-        let is_foreign = credential.project().is_some_and(|id| {
+    /// What `credential` counts as in the limits on requests for `machine`, by the replica. A life or a project
+    /// that the replica has yet to hear of is believed, until the owner checks it.
+    pub fn standing_at(&self, machine: &Name, credential: Credential) -> Standing {
+        let is_refused = || {
             let row = self.host.gossip.get(&LogName::machine(machine));
-            row.as_ref()
-                .and_then(Row::machine)
-                .is_some_and(|it| id.check(it.project.as_ref()).is_err())
-        });
-        if is_foreign { Credential::None } else { credential }
+            row.as_ref().and_then(Row::machine).is_some_and(|it| {
+                let checked = credential.check(it.life_as_sandbox(), it.project.as_ref());
+                checked.is_err_and(|refusal| !refusal.code.is_retryable())
+            })
+        };
+        match credential {
+            Credential::Operator => Standing::Holder,
+            Credential::For(_) | Credential::Project(_) if !is_refused() => Standing::Holder,
+            _ => Standing::Stranger,
+        }
     }
 
     /// Up to `limit` rows of the caller's volumes or tokens, by name.

@@ -44,7 +44,8 @@ impl Owner<'_> {
         access: Access,
         arrived: Instant,
     ) -> Result<Permit, RouteError> {
-        access.check(&self.settings(), self.ownership.life, &self.ownership.profile)?;
+        let ownership = &self.ownership;
+        access.check(&self.settings(), ownership.life, &ownership.profile, ownership.epoch())?;
         if !access.wakes && self.gate().is_none() {
             return Err(RouteError::Failed(Code::Unavailable.because("the machine is asleep")));
         }

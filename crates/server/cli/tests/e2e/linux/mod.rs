@@ -2,6 +2,7 @@
 
 mod any_image;
 mod builds;
+mod callers;
 mod careless_servers;
 pub mod commands;
 mod console;

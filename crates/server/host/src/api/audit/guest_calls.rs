@@ -1,58 +1,51 @@
 //! The lines of commands and file calls that go to a machine's agent or to its code interpreter.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use http::{Request, Response};
+use parking_lot::Mutex;
 use roost_types::{Name, TraceId};
 
 use super::Line;
-use crate::auth::Tokens;
-use crate::ingress::{Admission, TOKEN, agent};
+use crate::auth::Verified;
+use crate::ingress::agent;
 
-/// Writes its line when it is dropped, if the call was let in. So a client that hangs up leaves one too.
+/// Writes its line when it is dropped, if a token let the call in. So a client that hangs up leaves one too, and a
+/// stranger at a public port leaves none.
 pub struct GuestCall {
-    line: Line,
-    who: String,
-    project: Option<Name>,
-    admission: Arc<Admission>,
+    line: Mutex<Line>,
+    caller: OnceLock<Verified>,
 }
 
 impl GuestCall {
-    /// None unless `request` runs a command or touches a file.
+    /// None unless `request` runs a command or touches a file. Otherwise it is in the request's extensions too.
     pub fn begin<B>(
-        tokens: &Tokens,
         id: TraceId,
         (machine, port): (&Name, Option<u16>),
         request: &mut Request<B>,
         client: IpAddr,
-    ) -> Option<Box<Self>> {
+    ) -> Option<Arc<Self>> {
         agent::is_audited(port, request.uri().path()).then_some(())?;
-        let token = request.headers().get(TOKEN).map(|it| it.as_bytes());
-        let on_record = tokens.source_of(token).and_then(|it| it.ids.into_iter().next());
-        let who = match (&on_record, token) {
-            (Some(id), _) => id.to_string(),
-            (None, Some(token)) if tokens.is_operators(token) => "operator".into(),
-            (None, Some(_)) => "access-token".into(),
-            (None, None) => "anonymous".into(),
-        };
-        let mut line = Line::of(request, Some(id), Some(client));
-        (line.machine, line.outcome) = (Some(machine.clone()), "abandoned".into());
-        let (admission, project) =
-            (Arc::<Admission>::default(), on_record.and_then(|it| it.project()));
-        request.extensions_mut().insert(admission.clone());
-        Some(Box::new(Self { line, who, project, admission }))
+        let line =
+            Line { machine: Some(machine.clone()), ..Line::of(request, Some(id), Some(client)) };
+        let call = Arc::new(Self { line: line.into(), caller: OnceLock::new() });
+        request.extensions_mut().insert(call.clone());
+        Some(call)
     }
 
-    pub fn end<B>(mut self, response: &Response<B>) {
-        self.line.note_answer(response);
+    /// Notes that the call is about to be sent to its machine, with the token of `caller`.
+    pub fn admit(&self, caller: &Verified) {
+        self.line.lock().write_intent(self.caller.get_or_init(|| caller.clone()));
+    }
+
+    pub fn end<B>(&self, response: &Response<B>) {
+        self.line.lock().note_answer(response);
     }
 }
 
 impl Drop for GuestCall {
     fn drop(&mut self) {
-        if self.admission.is_granted() {
-            self.line.write(&self.who, self.project.as_ref());
-        }
+        self.caller.get().inspect(|caller| self.line.lock().write_for(caller));
     }
 }

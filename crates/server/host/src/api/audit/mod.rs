@@ -3,6 +3,9 @@
 //!
 //! Of a call, only the method and the path are written, and of its answer only the names of what it made.
 //! Queries, headers and bodies may hold secrets.
+//!
+//! A guest carries a call out even if this host is killed before it has the outcome. So a line of *intent* is written
+//! before a change is sent there.
 
 mod guest_calls;
 
@@ -23,13 +26,15 @@ use serde_json::value::RawValue;
 use tokio::sync::{Mutex, Semaphore};
 
 pub use self::guest_calls::GuestCall;
-use super::Api;
 use super::extract::bearer;
-use crate::auth::Caller;
+use super::{Api, CallRoom};
+use crate::auth::{Caller, Verified};
 use crate::tuning::{AUDIT_LINE_BYTES, WAITING_AUDIT_BYTES};
 
 /// The target of these lines, by which they are collected and spared.
 pub const TARGET: &str = "roost::audit";
+/// The same, for the lines of intent.
+pub const INTENT_TARGET: &str = "roost::intent";
 /// The longest path that is written whole.
 const MAX_PATH_CHARS: usize = 512;
 /// The fields by which answers name what a call made. The first that is there counts.
@@ -60,7 +65,7 @@ struct Line {
 impl Line {
     fn of<B>(call: &http::Request<B>, request: Option<TraceId>, client: Option<IpAddr>) -> Self {
         let path = call.uri().path().chars().take(MAX_PATH_CHARS).collect();
-        let (machine, made, status, outcome) = Default::default();
+        let (machine, made, status) = Default::default();
         Self {
             request,
             client,
@@ -69,13 +74,33 @@ impl Line {
             path,
             made,
             status,
-            outcome,
+            outcome: "abandoned".into(),
         }
     }
 
     fn note_answer<B>(&mut self, answer: &http::Response<B>) {
         let error = answer.headers().get("roost-error").and_then(|code| code.to_str().ok());
         (self.status, self.outcome) = (Some(answer.status()), error.unwrap_or("ok").into());
+    }
+
+    /// Writes that `caller` is about to change something in a guest, if that is so.
+    fn write_intent(&self, caller: &Verified) {
+        let Some(who) = caller.who().filter(|_| !self.method.is_safe()) else { return };
+        tracing::info!(
+            target: INTENT_TARGET,
+            request = self.request.map(tracing::field::display),
+            who,
+            project = caller.project().as_ref().map(Name::as_str),
+            client = self.client.map(tracing::field::display),
+            machine = self.machine.as_ref().map(Name::as_str),
+            method = self.method.as_str(),
+            path = self.path,
+            "intent"
+        )
+    }
+
+    fn write_for(&self, caller: &Verified) {
+        caller.who().inspect(|who| self.write(who, caller.project().as_ref()));
     }
 
     fn write(&self, who: &str, project: Option<&Name>) {
@@ -98,8 +123,7 @@ impl Line {
 
 /// Who made a call.
 enum Author {
-    /// `operator`, or a token's id and project.
-    Known(String, Option<Name>),
+    Known(Verified),
     /// The host could not tell whether this token is good.
     Unchecked(Arc<Api>, Vec<u8>),
 }
@@ -110,32 +134,34 @@ type AuthorSlot = Arc<OnceLock<Author>>;
 /// It is in those extensions too, until the line has been written.
 type LineSlot = Arc<parking_lot::Mutex<Option<Line>>>;
 
+/// Writes the line of intent of a call that is about to be sent to a guest.
+pub fn note_intent(call: &http::Extensions) {
+    if let Some(Author::Known(caller)) = call.get::<AuthorSlot>().and_then(|it| it.get())
+        && let Some(line) = call.get::<LineSlot>()
+    {
+        line.lock().iter().for_each(|line| line.write_intent(caller));
+    }
+}
+
 /// Writes the line of a call whose command has begun. Its answer may take longer than this host lives.
 pub fn note_command(call: &http::Extensions) {
-    if let Some(Author::Known(who, project)) = call.get::<AuthorSlot>().and_then(|it| it.get())
+    if let Some(Author::Known(caller)) = call.get::<AuthorSlot>().and_then(|it| it.get())
         && let Some(mut line) = call.get::<LineSlot>().and_then(|it| it.lock().take())
     {
         line.note_answer(&http::Response::new(()));
-        line.write(who, project.as_ref());
+        line.write_for(caller);
     }
 }
 
-fn author_of(api: &Api, caller: &Caller, token: &[u8]) -> Option<(String, Option<Name>)> {
-    match caller {
-        Caller::Operator => Some(("operator".to_owned(), None)),
-        Caller::Tenant(_) | Caller::Project(_) => {
-            api.tokens.info(token).map(|token| (token.id.to_string(), token.id.project()))
-        }
-        _ => None,
-    }
+/// To the API, a sandbox's access token is no token.
+fn is_for_api(caller: &Verified) -> bool {
+    matches!(caller.caller(), Caller::Operator | Caller::Tenant(_) | Caller::Project(_))
 }
 
 /// Notes the `caller` of a call, if that is audited.
-pub fn note_caller(call: &Parts, api: &Api, caller: &Caller) {
-    if let Some((slot, token)) = call.extensions.get::<AuthorSlot>().zip(bearer(&call.headers))
-        && let Some((who, project)) = author_of(api, caller, token)
-    {
-        slot.get_or_init(|| Author::Known(who, project));
+pub fn note_caller(call: &Parts, caller: &Verified) {
+    if let Some(slot) = call.extensions.get::<AuthorSlot>().filter(|_| is_for_api(caller)) {
+        slot.get_or_init(|| Author::Known(caller.clone()));
     }
 }
 
@@ -163,28 +189,25 @@ pub async fn record(mut call: Request, next: Next) -> Response {
     let author = AuthorSlot::default();
     call.extensions_mut().insert(author.clone());
     call.extensions_mut().insert(line.clone());
+    let room = call.extensions().get::<Arc<CallRoom>>().cloned();
     let (answer, made) = read_names(next.run(call).await).await;
     let Some(mut line) = line.lock().take().map(|it| Line { made, ..it }) else { return answer };
-    line.note_answer(&answer);
+    // No client gets the answer to a call that was cut short, and it says nothing of what the guest does.
+    if !room.is_some_and(|it| it.was_abandoned()) {
+        line.note_answer(&answer);
+    }
     let is_signed = answer.status().is_success() && !line.method.is_safe();
-    let write = move |who: &str, project: Option<&Name>| line.write(who, project);
     match author.get() {
-        Some(Author::Known(who, project)) => write(who, project.as_ref()),
-        Some(Author::Unchecked(api, token)) => {
-            write_once_checked(api.clone(), token.clone(), write)
-        }
-        None if is_signed => write("signed-url", None),
+        Some(Author::Known(caller)) => line.write_for(caller),
+        Some(Author::Unchecked(api, token)) => write_once_checked(api.clone(), token.clone(), line),
+        None if is_signed => line.write("signed-url", None),
         None => {}
     }
     answer
 }
 
 /// Writes a line as soon as the host can tell that `token` is good.
-fn write_once_checked(
-    api: Arc<Api>,
-    token: Vec<u8>,
-    write: impl FnOnce(&str, Option<&Name>) + Send + 'static,
-) {
+fn write_once_checked(api: Arc<Api>, token: Vec<u8>, line: Line) {
     let Ok(room) = WAITING.try_acquire_many((token.len() + AUDIT_LINE_BYTES) as u32) else {
         return;
     };
@@ -193,15 +216,15 @@ fn write_once_checked(
         let caller = loop {
             let _turn = CHECKING.lock().await;
             let checking =
-                api.tokens.identify(Some(&token), api.node.get(), env.now() + REQUEST_DEADLINE);
+                api.tokens.verify(Some(&token), api.node.get(), env.now() + REQUEST_DEADLINE);
             match Box::pin(checking).await {
                 Ok(caller) => break caller,
                 Err(error) if error.code.is_retryable() => env.sleep(RETRY_INTERVAL).await,
                 Err(_) => return,
             }
         };
-        if let Some((who, project)) = author_of(&api, &caller, &token) {
-            write(&who, project.as_ref());
+        if is_for_api(&caller) {
+            line.write_for(&caller);
         }
     });
 }

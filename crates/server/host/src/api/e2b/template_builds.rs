@@ -22,7 +22,7 @@ use super::{refuse_any, snapshots, unsupported};
 use crate::api::Api;
 use crate::api::builds::{LongInput, pieces_of};
 use crate::api::extract::{InPath, Input, ProjectCall, Reply, bad, bearer, turn_to_upload};
-use crate::auth::{Caller, Tokens};
+use crate::auth::{Tokens, Verified};
 use crate::error::starting;
 
 /// E2B's own limit.
@@ -165,11 +165,11 @@ pub async fn upload(State(api): State<Arc<Api>>, request: Request) -> Reply<()> 
     if !is_signed || ticket.expires_unix_ms < node.unix_time_ms() {
         return Err(Code::Forbidden.because("this URL has expired, or is not this fleet's").into());
     }
-    let caller = ticket.project.clone().map_or(Caller::Operator, Caller::Project);
+    let caller = Verified::of_signed_url(ticket.project.clone());
     let (head, body) = request.into_parts();
     // Otherwise it would be among the first connections to be closed when there are too many.
-    roost_listener::Connection::attribute(&head.extensions, &caller, || caller.project());
-    api.calls.admit(&head.extensions, &caller, ticket.project.as_ref())?;
+    roost_listener::Connection::attribute(&head.extensions, caller.caller(), || caller.project());
+    api.calls.admit(&head.extensions, &caller)?;
     turn_to_upload(&api, &head.extensions, ticket.project.clone()).await?;
     let body = ticket.guard(node, pieces_of(body));
     let node = node.clone().for_project(ticket.project);

@@ -183,7 +183,7 @@ pub async fn write(
     };
     // The rest is read, so that the connection to the guest can be used again.
     let answer = call.attend(writing).await?;
-    drop(roost_agent_client::whole(answer.into_body(), crate::api::extract::MAX_BODY_BYTES).await);
+    drop(roost_agent_client::whole(answer, crate::api::extract::MAX_BODY_BYTES).await);
     Ok(call.answer(StatusCode::NO_CONTENT))
 }
 

@@ -24,13 +24,14 @@ use serde::de::DeserializeOwned;
 
 use self::visit::Visit;
 use super::extract::{MachineCall, Refused, Reply, bad, bearer};
-use super::{Api, CallRoom};
+use super::{Api, CallRoom, audit};
 
 /// A call on the guest of the machine that its path names.
 pub struct GuestCall {
     visit: Arc<Visit>,
     token: String,
     wants_events: bool,
+    is_change: bool,
     extensions: Extensions,
 }
 
@@ -41,9 +42,10 @@ impl FromRequestParts<Arc<Api>> for GuestCall {
         let call = MachineCall::from_request_parts(parts, api).await?;
         let accepted = parts.headers.get_all(ACCEPT).into_iter().filter_map(|it| it.to_str().ok());
         Ok(Self {
-            visit: Visit::new(api, call, &parts.extensions)?.into(),
+            visit: Visit::new(api, call)?.into(),
             token: String::from_utf8_lossy(bearer(&parts.headers).unwrap_or_default()).into(),
             wants_events: { accepted }.any(|it| it.contains("text/event-stream")),
+            is_change: !parts.method.is_safe(),
             extensions: parts.extensions.clone(),
         })
     }
@@ -58,13 +60,16 @@ impl GuestCall {
             return Err(bad("user must be an account's name"));
         }
         let (node, target) = (&self.visit.call.node, self.visit.call.target());
-        // A wrong machine or epoch is told of first, and wakes nothing.
-        if !node.shows_linux_machine(target)
+        // An owner of format 7 looks at no life but a token's.
+        let must_check_life =
+            self.visit.call.conditions().life.is_some() && !self.visit.env.formats().has_v8();
+        if (must_check_life || !node.shows_linux_machine(target))
             && node.machine(target).await?.settings.needs() == Drivers::NONE
         {
             let why = format!("{} is a probe, which has no commands or files", target.name);
             return Err(Code::Unprocessable.because(why).into());
         }
+        audit::note_intent(&self.extensions);
         let (transport, token) = (self.visit.clone(), self.token.clone());
         let client = Client { transport, token, retry_timeout: Duration::ZERO };
         Ok(Agent { client, machine: target.name.clone(), user })
@@ -72,7 +77,7 @@ impl GuestCall {
 
     /// Does `work`, unless the client hangs up first.
     async fn attend<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Reply<T> {
-        let work = async { work.await.map_err(|error| error_of(&error)) };
+        let work = async { work.await.map_err(|error| error_of(&error, self.is_change)) };
         Ok(CallRoom::while_attended(&self.extensions, work).await?)
     }
 
@@ -96,8 +101,12 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for InQuery<T> {
     }
 }
 
-/// The error of a request to an agent, in the API's terms.
-fn error_of(error: &anyhow::Error) -> Error {
+/// The error of a request to an agent, in the API's terms. That of a change is in doubt, unless a host or the
+/// agent says that it has had no effect.
+fn error_of(error: &anyhow::Error, is_change: bool) -> Error {
+    if is_change && is_in_doubt(error) {
+        return Code::Interrupted.because(format!("{error:#}"));
+    }
     if let Some(own) = error.downcast_ref::<Error>() {
         return own.clone();
     }
@@ -125,8 +134,26 @@ fn error_of(error: &anyhow::Error) -> Error {
         Some(AgentCode::NotFound) => Code::NotFound,
         Some(AgentCode::ResourceExhausted) => Code::Overloaded,
         Some(AgentCode::Unavailable | AgentCode::DeadlineExceeded) | None => Code::Interrupted,
+        Some(AgentCode::Internal | AgentCode::DataLoss) if is_change => Code::Interrupted,
         // The guest has refused, as for a full disk or a missing program, and would again.
         Some(_) => Code::Unprocessable,
     };
     code.because(format!("{error:#}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_that_has_failed_in_the_guest_is_in_doubt_unless_the_agent_has_refused_it() {
+        let told =
+            |code: AgentCode| [false, true].map(|it| error_of(&code.because("").into(), it).code);
+        assert_eq!(told(AgentCode::Internal), [Code::Unprocessable, Code::Interrupted]);
+        assert_eq!(told(AgentCode::StorageFull), [Code::Unprocessable; 2]);
+        assert_eq!(told(AgentCode::FailedPrecondition), [Code::Unprocessable; 2]);
+        let later_step =
+            anyhow::Error::from(Code::Unavailable.because("")).context(roost_agent_client::InDoubt);
+        assert_eq!(error_of(&later_step, true).code, Code::Interrupted);
+    }
 }

@@ -5,21 +5,19 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use async_trait::async_trait;
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
-use http::{Extensions, HeaderMap, Request, Response};
-use http_body::Body as _;
+use http::{HeaderMap, Request, Response};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
-use roost_agent::protocol::{MAX_MESSAGE_BYTES, STREAM_TYPE};
-use roost_agent_client::{InDoubt, Transport};
-use roost_node::{FairLimit, Portion, REQUEST_DEADLINE, Target};
+use roost_agent_client::{InDoubt, Transport, charged_to};
+use roost_node::{Conditions, REQUEST_DEADLINE, Target, time_to_refuse};
 use roost_types::{Code, Env, Epoch, Result};
 
-use crate::api::extract::{ArrivedAt, MAX_BODY_BYTES, MachineCall};
+use crate::api::account::{Account, Charge, Payer};
+use crate::api::extract::{ArrivedAt, MachineCall};
 use crate::api::{Api, OwnHost};
 use crate::body::{Body, whole};
 use crate::error::starting;
-use crate::ingress::agent::IF_EPOCH;
+use crate::ingress::{EPOCH, conditions};
 
 /// Every request after the first carries the epoch that answered that. If the machine has only moved since,
 /// the request is sent again. If it may have gone back, a process id or an offset may mean something else.
@@ -27,46 +25,40 @@ pub struct Visit {
     pub call: MachineCall,
     pub env: Env,
     own_host: Arc<dyn OwnHost>,
-    room: Arc<FairLimit<u64>>,
+    account: Arc<Account>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The first request's deadline counts from this.
-    arrived: Option<ArrivedAt>,
+    has_sent: bool,
+    /// The epoch that the next request is for.
     epoch: Option<Epoch>,
-    /// The owner's headers on the first answer, unless there has been none.
-    vouched: Option<HeaderMap>,
-    /// The room for the last large answer that is read whole.
-    portion: Option<Portion<u64>>,
+    /// The latest epoch that has answered, and the owner's headers on its first answer.
+    vouched: Option<(Epoch, HeaderMap)>,
 }
 
 #[roost_types::boxed]
 impl Visit {
-    pub fn new(api: &Api, call: MachineCall, extensions: &Extensions) -> Result<Self> {
-        let (arrived, epoch) = (extensions.get().copied(), call.target().if_epoch);
+    pub fn new(api: &Api, call: MachineCall) -> Result<Self> {
+        let payer = Payer::of(call.caller(), Some(call.target().name));
         Ok(Self {
-            call,
             env: api.env.clone(),
             own_host: api.own_host.get().ok_or_else(starting)?.clone(),
-            room: api.calls.answers.clone(),
-            state: State { arrived, epoch, ..State::default() }.into(),
+            account: Account::open(&api.calls.answers, payer),
+            state: State { epoch: call.conditions().epoch, ..State::default() }.into(),
+            call,
         })
     }
 
-    /// The headers that say where the call was carried out, and what it has waited for.
+    /// The headers that say where the call ended, and what it has waited for there.
     pub fn vouched(&self) -> HeaderMap {
-        let state = self.state.lock();
-        let mut headers = state.vouched.clone().unwrap_or_default();
-        headers.extend(state.epoch.map(|it| (crate::ingress::EPOCH, it.0.into())));
-        headers
+        self.state.lock().vouched.clone().unwrap_or_default().1
     }
 
     /// Room in this host's memory for `bytes` of what the guest has sent.
-    pub fn room_for(&self, bytes: usize) -> Result<Portion<u64>> {
-        let full = || Code::Overloaded.because("this host has too many large answers under way");
-        self.room.acquire(self.call.payer(), bytes).ok_or_else(full)
+    pub fn room_for(&self, bytes: usize) -> Result<Charge> {
+        self.account.charge(bytes)
     }
 
     /// Sends a request to the agent once.
@@ -76,20 +68,25 @@ impl Visit {
     ) -> anyhow::Result<Response<Incoming>> {
         {
             let mut state = self.state.lock();
-            request.headers_mut().extend(state.epoch.map(|it| (IF_EPOCH, it.0.into())));
-            state.arrived.take().map(|it| request.extensions_mut().insert(it));
+            let wanted = Conditions { epoch: state.epoch, ..self.call.conditions() };
+            conditions::write(wanted, request.headers_mut());
+            // The first request has the call's own deadline.
+            if !std::mem::replace(&mut state.has_sent, true) {
+                let latest = self.call.node.deadline() + time_to_refuse(&self.env);
+                request.extensions_mut().insert(ArrivedAt(latest - REQUEST_DEADLINE));
+            }
         }
         let answer = self.own_host.send(request).await?;
         if let Some(epoch) = epoch_of(&answer) {
-            let names = ["roost-host", "roost-wake", "server-timing"];
+            let names = ["roost-epoch", "roost-host", "roost-wake", "server-timing"];
             let own = answer.headers().iter().filter(|(name, _)| names.contains(&name.as_str()));
             let mut state = self.state.lock();
             state.epoch.get_or_insert(epoch);
-            state
-                .vouched
-                .get_or_insert_with(|| own.map(|it| (it.0.clone(), it.1.clone())).collect());
+            if state.vouched.as_ref().is_none_or(|(latest, _)| *latest < epoch) {
+                state.vouched = Some((epoch, own.map(|it| (it.0.clone(), it.1.clone())).collect()));
+            }
         }
-        Ok(answer)
+        Ok(charged_to(self.account.clone(), answer))
     }
 
     /// Fails unless the machine has left the epoch `from` by moves alone.
@@ -131,24 +128,16 @@ impl Transport for Visit {
             .headers()
             .get("roost-error")
             .is_some_and(|it| it == Code::EpochMismatch.as_str());
-        // An owner of format 6 answers whatever the epoch.
-        if let Some(before) = before.filter(|it| is_refused || epoch_of(&answer) > Some(*it)) {
+        if let Some(before) = before.filter(|_| is_refused) {
             self.follow_move(before).await?;
-            if is_refused && self.state.lock().epoch > Some(before) {
+            if self.state.lock().epoch > Some(before) {
                 return self.send(request).await;
             }
-        }
-        let is_message = request.method() == "POST"
-            && request.headers().get(CONTENT_TYPE).is_some_and(|it| it != STREAM_TYPE);
-        let bytes = answer.body().size_hint().upper().map_or(usize::MAX, |it| it as usize);
-        if is_message && bytes > MAX_BODY_BYTES {
-            // It is kept as it came, as it is parsed, and as it is passed on.
-            self.state.lock().portion = Some(self.room_for(3 * bytes.min(MAX_MESSAGE_BYTES))?);
         }
         Ok(answer)
     }
 }
 
 fn epoch_of(answer: &Response<Incoming>) -> Option<Epoch> {
-    answer.headers().get(crate::ingress::EPOCH)?.to_str().ok()?.parse().ok().map(Epoch)
+    answer.headers().get(EPOCH)?.to_str().ok()?.parse().ok().map(Epoch)
 }
