@@ -54,7 +54,8 @@ impl Owner<'_> {
         let alarm = schedule.alarm_after(kept_until.max(self.alarms.handled_unix_ms));
         loop {
             let left = Duration::from_millis(alarm.saturating_sub(self.date_unix_ms()));
-            match left.max(self.alarms.retry_at - self.env.now()) {
+            let not_before = self.alarms.retry_at.max(self.context.earliest_unasked_wake());
+            match left.max(not_before - self.env.now()) {
                 Duration::ZERO => return schedule,
                 left => self.env.sleep(left.min(ALARM_CHECK_INTERVAL)).await,
             }

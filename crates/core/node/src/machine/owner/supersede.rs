@@ -76,6 +76,7 @@ impl Owner<'_> {
             Ok(Some(kept)) => return self.take_back(kept, &guest, reply).await,
             Ok(None) => {}
         }
+        self.context.spare_for_longer();
         let epoch = guest.epoch;
         if !self.arrivals.iter().any(|it| it.epoch == epoch) {
             // The count of a volume's writes never goes back, so that memory could never be resumed.
