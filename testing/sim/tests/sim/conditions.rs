@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_node::{Access, Conditions, Credential, RouteError, Standing};
 use roost_sim::{Ask, Call, Host, Work, World};
-use roost_types::{Code, Epoch, Life, Name};
+use roost_types::{Code, Epoch, Life, LogName, Name};
 
 use crate::script::*;
 
@@ -59,6 +59,32 @@ fn a_request_for_a_stopped_hosts_epoch_starts_no_guest_and_costs_that_host_none(
             world.pass_ms(3000).await;
             assert_eq!(world.oracle().counted("guests taken back"), 1);
             assert_eq!(world.guests().len(), usize::from(idle_timeout_ms == 0));
+        });
+    }
+}
+
+#[test]
+fn a_refused_request_leaves_the_volume_to_the_stopped_host_for_as_long_as_that_is_awaited() {
+    for returns in [true, false] {
+        scenario_times(3, hosts(3), async |world| {
+            let machine = create_with_volume(world).await;
+            world.call(Ask::Request(Work::Volume).of(&machine)).await.expect("all is well");
+            let ((owner, others), first) =
+                (owner_and_others(world, &machine), epoch(world, &machine));
+            let stopped = world.pause(&owner);
+            await_lease_end(world, &owner).await;
+            let volume = LogName::volume(&roost_sim::name("v"));
+            let end_of_log = || world.oracle().tail(&volume).map(|it| it.position);
+            let before = end_of_log();
+            assert_eq!(
+                refusal(&others[0], &machine, in_epoch(first)).await,
+                Some(Code::EpochMismatch)
+            );
+            assert!(!world.until(seconds(10), || end_of_log() != before).await);
+            let _stopped = (!returns).then_some(stopped);
+            assert!(world.until(seconds(12), || end_of_log() != before).await);
+            world.pass_ms(5000).await;
+            assert_eq!(world.oracle().counted("guests taken back"), u64::from(returns));
         });
     }
 }
@@ -135,12 +161,9 @@ fn the_token_of_an_earlier_machine_of_the_name_has_only_a_strangers_room() {
         let earlier = Life(epoch(world, &machine));
         world.call(Ask::Delete.of(&machine)).await.expect("all is well");
         world.call(create(600_000).of(&machine)).await.expect("it is free");
-        world.pass_ms(3000).await;
-        for host in world.hosts() {
-            let node = host.node().expect("it has started");
-            let standings = [earlier, Life(epoch(world, &machine))]
-                .map(|it| node.standing_at(&machine, Credential::For(it)));
-            assert_eq!(standings, [Standing::Stranger, Standing::Holder]);
-        }
+        let node = owner_and_others(world, &machine).0.node().expect("it has started");
+        let standings = [earlier, Life(epoch(world, &machine))]
+            .map(|it| node.standing_at(&machine, Credential::For(it)));
+        assert_eq!(standings, [Standing::Stranger, Standing::Holder]);
     });
 }

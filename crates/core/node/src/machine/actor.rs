@@ -32,9 +32,9 @@ impl ActorContext {
         }
     }
 
-    /// The earliest time for a wake that nobody has asked for. Such a guest could write to its volume, and a
-    /// request that was refused would then have cost a stopped host its guest.
-    pub fn earliest_unasked_wake(&self) -> Instant {
+    /// The earliest time to wake the machine or to fence its volume, unless somebody asks. A new guest's write
+    /// to the volume, or the failure of the old guest's, would let a refused request cost a stopped host its guest.
+    pub fn left_alone_until(&self) -> Instant {
         if self.exposure.unseen_since().is_some() { self.spared_until } else { Instant::default() }
     }
 

@@ -33,7 +33,7 @@ pub(super) struct ActorContext {
     /// Whether the machine was taken from a lost host, and has not run here yet.
     pub is_rescued: bool,
     pub exposure: Exposure,
-    /// If the machine was taken for a request that was then refused, until when it starts no guest by itself.
+    /// If the machine was taken for a request that was then refused, until when its last host is awaited.
     pub spared_until: Instant,
 }
 

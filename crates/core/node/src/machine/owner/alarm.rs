@@ -54,7 +54,7 @@ impl Owner<'_> {
         let alarm = schedule.alarm_after(kept_until.max(self.alarms.handled_unix_ms));
         loop {
             let left = Duration::from_millis(alarm.saturating_sub(self.date_unix_ms()));
-            let not_before = self.alarms.retry_at.max(self.context.earliest_unasked_wake());
+            let not_before = self.alarms.retry_at.max(self.context.left_alone_until());
             match left.max(not_before - self.env.now()) {
                 Duration::ZERO => return schedule,
                 left => self.env.sleep(left.min(ALARM_CHECK_INTERVAL)).await,

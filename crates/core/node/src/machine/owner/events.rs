@@ -74,7 +74,7 @@ impl Owner<'_> {
             }
             Guest::Gone(_) => {
                 let Some(wake_at) = self.wake_at else { return pending().await };
-                self.env.sleep_until(wake_at.max(self.context.earliest_unasked_wake())).await;
+                self.env.sleep_until(wake_at.max(self.context.left_alone_until())).await;
                 return Event::WakeDue;
             }
         };

@@ -1,4 +1,4 @@
-//! Fencing a machine's volume, when the claim that followed the takeover has failed.
+//! Fencing a machine's volume, when the claim that followed the takeover has failed, or was put off.
 //!
 //! Until a claim lands, so can a write of the old owner. So it is tried again on a timer, and no
 //! client's command is carried out meanwhile.
@@ -34,7 +34,7 @@ impl Owner<'_> {
         let machines = &self.context.machines;
         // This is boxed to keep a sleeping machine's task small.
         Box::pin(async {
-            machines.env.sleep_until(unfenced.retry_at).await;
+            machines.env.sleep_until(unfenced.retry_at.max(self.context.left_alone_until())).await;
             let _turn = machines.reclaim_queue.lock().await;
             machines.env.sleep(SLEEPING_RECLAIM_INTERVAL).await;
         })

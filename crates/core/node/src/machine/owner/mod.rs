@@ -215,7 +215,9 @@ impl<'a> Owner<'a> {
     /// Serves, beginning with `first`, until the machine is dormant or no longer this host's.
     pub async fn serve(mut self, first: Box<Message>) {
         // If this fails, the owner tries again, and refuses clients' commands meanwhile.
-        let _ = Box::pin(self.claim_volume()).await;
+        if self.env.now() >= self.context.left_alone_until() {
+            let _ = Box::pin(self.claim_volume()).await;
+        }
         Box::pin(self.adopt_kept_guest()).await;
         // The wake comes before any message, since one of those may be a command to suspend.
         if self.status().phase != Phase::Asleep {
