@@ -16,6 +16,8 @@ The lane went by whether a request had a token, and not by whether that was good
 ## Fix
 
 Every limit on a machine's requests takes a `Standing`. The owner gets that from the permit, and the other hosts from their replica, which now compares the life too.
+A row has no life if its machine is neither a project's nor a sandbox. For such a machine an earlier token counts as a holder's among the 4,096 requests in flight at
+the other hosts, though not at its owner.
 
 ## Tests
 

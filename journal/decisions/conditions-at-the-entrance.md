@@ -19,6 +19,8 @@ Only the third was built. In the simulator the second try is served within 10 s 
 
 - **A machine that is to keep running** is woken by its new owner unasked, and that guest could write to the volume. So after such a takeover, unasked wakes and
   alarms wait until the stopped host's 20 s are over, which is when a rescue would have begun them. They wait longer while that host is handing its guest over.
+- **The volume is not fenced either,** until then or until somebody asks. The first try fenced it, and passed in the simulator. With a real guest it still lost the memory,
+  in two runs of two: the returning host could not commit to the volume, and its guest ended before it was captured. Now the offer of the captured guest brings the fence.
 - **A tunnel has no headers** in which its conditions could reach the owner. So format 8 has a second version of a forwarded head.
 - **A host of format 7 wakes first.** Until the format has risen, the host that a request enters makes the takeover itself, whatever the ranking says, and refuses what
   its replica shows to be late. It checks a life by a status. An older owner can still be made to wake a sleeper if that replica lags, and a request that enters at an

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import socket
+import threading
 
 SYS_PIDFD_GETFD = 438
 
@@ -70,8 +71,8 @@ while True:
     kept.append(connection)
     try:
         connection.settimeout(5)
-        rest = memoryview(answer(connection.recv(1 << 16)))
-        while rest:
-            rest = rest[connection.send(rest) :]
+        reply = answer(connection.recv(1 << 16))
+        connection.settimeout(None)
+        threading.Thread(target=connection.sendall, args=[reply]).start()
     except (OSError, IndexError):
         pass

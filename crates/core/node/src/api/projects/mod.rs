@@ -90,15 +90,18 @@ impl Node {
         if self.project.is_some() { stored.unqualified() } else { stored.clone() }
     }
 
-    /// What `credential` counts as in the limits on requests for `machine`, by the replica. A life or a project
-    /// that the replica has yet to hear of is believed, until the owner checks it.
+    /// What `credential` counts as in the limits on requests for `machine`, by this host's own record of it or
+    /// else by the replica. A life that neither shows to be over is believed, until the owner checks it.
     pub fn standing_at(&self, machine: &Name, credential: Credential) -> Standing {
         let is_refused = || {
-            let row = self.host.gossip.get(&LogName::machine(machine));
-            row.as_ref().and_then(Row::machine).is_some_and(|it| {
-                let checked = credential.check(it.life_as_sandbox(), it.project.as_ref());
-                checked.is_err_and(|refusal| !refusal.code.is_retryable())
-            })
+            let record = credential.life().and_then(|_| self.local().machines.record(machine));
+            let checked = match record.as_ref().and_then(|it| it.machine()) {
+                Some(own) => Some(credential.check(own.life(), own.profile.project.as_ref())),
+                None => (self.host.gossip.get(&LogName::machine(machine)).as_ref())
+                    .and_then(Row::machine)
+                    .map(|it| credential.check(it.life_as_sandbox(), it.project.as_ref())),
+            };
+            matches!(checked, Some(Err(refusal)) if !refusal.code.is_retryable())
         };
         match credential {
             Credential::Operator => Standing::Holder,
