@@ -67,6 +67,12 @@ impl Envelope {
         *self.decided.get_or_init(|| now < self.deadline)
     }
 
+    /// The epoch that `command` is for. A move begins with its release, and its claim is in the next.
+    pub fn only_epoch(&self, command: &Command) -> Option<Epoch> {
+        let is_released = matches!(command, Command::Take { .. }) && self.has_begun();
+        self.preconditions.only.filter(|_| !is_released)
+    }
+
     pub fn has_begun(&self) -> bool {
         self.decided.get() == Some(&true)
     }
@@ -129,8 +135,8 @@ impl Message {
     /// The only epoch in which a command may be carried out on `machine`, if there is one. A repeated
     /// checkpoint gets its first answer in any.
     pub fn only_epoch(&self, machine: &Machine) -> Option<Epoch> {
-        let Self::Command { envelope, .. } = self else { return None };
-        envelope.preconditions.only.filter(|_| !self.repeats_checkpoint(machine))
+        let Self::Command { command, envelope, .. } = self else { return None };
+        envelope.only_epoch(command).filter(|_| !self.repeats_checkpoint(machine))
     }
 
     /// Refuses what the owner of `machine`, whose record is in `epoch`, would be sure to refuse.
