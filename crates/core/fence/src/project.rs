@@ -37,6 +37,9 @@ pub struct Project {
     /// When a project of this name was last deleted, or else 0.
     #[serde(default)]
     pub freed_unix_ms: u64,
+    /// If it was imported, the identity of the fleet that it was made in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_in: Option<String>,
 }
 
 impl Project {

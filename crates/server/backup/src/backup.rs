@@ -297,6 +297,23 @@ impl Catalog {
         };
         names.iter().map(find).collect()
     }
+
+    /// `items` without those that have these names, and without the machines whose volumes have.
+    pub fn leave_out<'a>(
+        &self,
+        mut items: Vec<&'a Item>,
+        names: &[LogName],
+    ) -> anyhow::Result<Vec<&'a Item>> {
+        if let Some(log) = names.iter().find(|log| !self.items.contains_key(log)) {
+            anyhow::bail!("export {} has no {log}. Try --list", self.number);
+        }
+        items.retain(|item| !names.contains(&item.log));
+        items.retain(|item| {
+            let volume = item.volume().filter(|volume| names.contains(volume));
+            volume.inspect(|it| eprintln!("{} is left out with its {it}", item.log)).is_none()
+        });
+        Ok(items)
+    }
 }
 
 fn key_of_notes(catalog: blake3::Hash) -> String {

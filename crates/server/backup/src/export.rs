@@ -123,7 +123,8 @@ impl Source {
             // These are read last, so that every machine's project and secrets are among them.
             let read = async || Ok(Documents::read(self, &self.fence, &self.bucket).await?);
             documents = crate::retried(read).await.context("cannot read the fleet's projects")?;
-            documents.drop_stray_tokens(|name| haul.items.contains_key(&LogName::machine(name)));
+            documents.keep_tokens_of(&Vec::from_iter(haul.items.values()));
+            documents.stray_tokens.iter().for_each(|line| eprintln!("{line}"));
         } else {
             haul.failed.extend(gone.into_iter().map(|log| (log, DELETED.into())));
         }
@@ -208,20 +209,20 @@ impl Source {
     }
 
     /// What lives in `log` now, and its volume as of the same instant. The two logs are read in turn,
-    /// until the root disk or the volume is the same on both sides of a reading of the other.
+    /// until one of them has the same to export on both sides of a reading of the other.
     async fn read(&self, log: &LogName) -> anyhow::Result<Vec<Item>> {
-        let disk_of = |record: &Record| {
-            record.machine().map(|machine| (record.epoch, machine.saved.disk.clone()))
-        };
         let (mut last, mut volume_before) = (self.settled_record(log).await?, None);
         for _ in 0..MAX_ROUNDS {
             let items = self.with_volume(log, last).await?;
             let [machine, volume] = &items[..] else { return Ok(items) };
-            if volume_before.replace(volume.record.position) == Some(volume.record.position) {
+            if machine.was_saved_with(volume)
+                || volume_before.replace(volume.clone()).is_some_and(|it| it.is_same_as(volume))
+            {
                 return Ok(items);
             }
             last = self.last_record(log).await?;
-            if last.as_ref().and_then(disk_of) == disk_of(&machine.record) {
+            let again = last.clone().and_then(|it| Item::new(log.clone(), it));
+            if again.is_some_and(|it| it.is_same_as(machine)) {
                 return Ok(items);
             }
         }

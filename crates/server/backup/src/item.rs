@@ -49,6 +49,19 @@ impl Item {
         Some(Self { log, record: Record { base: None, ..record } })
     }
 
+    /// Whether the entries between two readings have changed nothing that is exported. A running
+    /// machine writes many such entries, as it uploads its memory ahead of a save.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.record, &other.record);
+        (ours.epoch, ours.stamp, &ours.state) == (theirs.epoch, theirs.stamp, &theirs.state)
+    }
+
+    /// Whether `volume`, which was read later, has had no write since this machine's memory was saved.
+    pub fn was_saved_with(&self, volume: &Self) -> bool {
+        let resume = self.record.machine().and_then(|it| it.saved.resume.as_ref());
+        resume.zip(volume.record.volume()).is_some_and(|(it, now)| it.volume_writes == now.writes)
+    }
+
     /// The volume that must go with it.
     pub fn volume(&self) -> Option<LogName> {
         self.record.machine()?.settings.volume.as_ref().map(LogName::volume)

@@ -57,6 +57,10 @@ pub struct ImportArgs {
     /// Which of the backup's exports [default: the last]
     #[arg(long, env = "ROOST_EXPORT", value_name = "N")]
     export: Option<u64>,
+    /// Restore all but this machine, volume or image, for one that is damaged or whose name is taken.
+    /// It may be repeated
+    #[arg(long, env = "ROOST_EXCEPT", value_name = "NAME", value_parser = log_name, value_delimiter = ',', conflicts_with = "names")]
+    except: Vec<LogName>,
     /// Import nothing; list the exports, and what the chosen one holds
     #[arg(long, env = "ROOST_LIST", conflicts_with = "check")]
     list: bool,
@@ -108,21 +112,24 @@ pub fn export(ExportArgs { common }: ExportArgs) -> anyhow::Result<()> {
 
 /// Runs `roost import`.
 pub fn import(args: ImportArgs) -> anyhow::Result<()> {
-    let ImportArgs { common, export, list, check, max_format } = args;
+    let ImportArgs { common, export, except, list, check, max_format } = args;
     tokio::runtime::Runtime::new()?.block_on(async {
         let env = Env::new(SystemRuntime::current()).with_max_format(max_format);
         let backup = Backup::open(common.backup_place(&env, Access::Read)?).await;
         let backup = backup.map_err(|error| common.unusable(&error))?;
         let last = backup.last_export().context("no export has finished. Run it again")?;
         let catalog = backup.catalog(export.unwrap_or(last)).await?;
-        let items = catalog.choose(&common.chosen())?;
+        let items = catalog.leave_out(catalog.choose(&common.chosen())?, &except)?;
         let mut documents = Ok(Documents::default());
         if common.names.is_empty() {
             catalog.print_gaps();
             documents = retried(async || backup.documents(&catalog).await).await?;
         }
-        let (damage, documents) =
+        let (damage, mut documents) =
             (documents.as_ref().err().cloned(), documents.unwrap_or_default());
+        if !except.is_empty() {
+            documents.keep_tokens_of(&items);
+        }
         for why in &documents.left_out {
             eprintln!("export {} lacks something: {why}. Try another --export", catalog.number);
         }

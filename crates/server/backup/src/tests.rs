@@ -20,6 +20,7 @@ use crate::backup::{Backup, Notes, Place};
 use crate::tuning::CLASS;
 use crate::{export, import};
 
+mod histories;
 mod losses;
 mod sharing;
 

@@ -20,5 +20,10 @@ pub const CLAIM_TIMEOUT: Duration = Duration::from_secs(120);
 /// A deleted name keeps a few entries for ever, which are smaller than this. An export does not read
 /// a log that has nothing larger, unless the index has it.
 pub const MAX_TOMBSTONE_BYTES: u64 = 128;
+/// How far an imported machine's epoch is above its export's, besides one for each second of the export's age.
+/// Its original may have gone on to later epochs, and no client may take a new epoch for one of those.
+pub const EPOCH_GAP: u64 = 1_000_000;
+/// Epochs must stay within the 32 bits that a life has for them, so no gap reaches past this.
+pub const LAST_EPOCH_OF_A_GAP: u64 = 1 << 31;
 /// How many times an export lists the fleet, while machines are deleted before their turn.
 pub const MAX_LISTINGS: usize = 8;

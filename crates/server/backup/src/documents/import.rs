@@ -43,6 +43,7 @@ pub struct Restorer<'a> {
 /// A project's name, and its record in the fleet. None is the operator.
 type Owner<'a> = Option<(&'a Name, &'a Project)>;
 
+/// Whether two records of one fleet are of the same project.
 fn is_same(ours: &Project, theirs: &Project) -> bool {
     (ours.request, ours.life(), ours.stage) == (theirs.request, theirs.life(), theirs.stage)
 }
@@ -98,10 +99,17 @@ impl<'a> Restorer<'a> {
     }
 
     /// These come last, so that no tenant takes a name that the import still needs.
-    pub async fn bring_tokens(&self) -> anyhow::Result<()> {
+    /// The machines that are `renewed` have other lives than the export's tokens are for.
+    pub async fn bring_tokens(&self, renewed: &BTreeSet<Name>) -> anyhow::Result<()> {
+        self.documents.stray_tokens.iter().for_each(|line| self.leave(line.clone()));
         let own = self.spaces().filter(|(_, _, is_own)| *is_own);
         let tokens = own.flat_map(|(owner, it, _)| it.tokens.iter().map(move |it| (owner, it)));
         for_each(tokens, async |(owner, (id, token))| {
+            for name in token.machines.iter().filter(|it| renewed.contains(*it)) {
+                self.leave(format!(
+                    "token {id} does not open machine {name}, which counts as a new one here"
+                ));
+            }
             let bring = crate::retried(async || self.bring_token(owner, id, token).await);
             let outcome = self.env.timeout(CLAIM_TIMEOUT, bring).await.ok();
             let outcome = outcome.context("the bucket took no write to its log");
@@ -123,9 +131,18 @@ impl<'a> Restorer<'a> {
     fn spaces(&self) -> impl Iterator<Item = (Owner<'_>, &'a Space, bool)> {
         let projects = self.open.iter().map(|(&name, record)| {
             let copy = &self.documents.projects[name];
-            (Some((name, record)), &copy.space, is_same(record, &copy.record))
+            (Some((name, record)), &copy.space, self.is_exported(record, &copy.record))
         });
         [(None, &self.documents.operator, true)].into_iter().chain(projects)
+    }
+
+    /// Whether `ours` is the very project that the export has as `theirs`. One script sends the same request
+    /// to two fleets, so a project is also known by the fleet that it was made in.
+    fn is_exported(&self, ours: &Project, theirs: &Project) -> bool {
+        let [exported, own] = self.fleets;
+        let made_in = [(ours, own), (theirs, exported)]
+            .map(|(project, fleet)| project.made_in.as_deref().unwrap_or(fleet));
+        is_same(ours, theirs) && (exported == own || made_in[0] == made_in[1])
     }
 
     fn leave(&self, line: String) {
@@ -142,17 +159,21 @@ impl<'a> Restorer<'a> {
         let document = self.fence.project(name, CLASS).with_attempts(CLAIM_ATTEMPTS);
         let found = document.read().await?.map(|(record, _)| record);
         // Without this list, a machine token whose maker has been revoked might work again.
-        if found.is_none_or(|it| is_same(&it, &copy.record)) && copy.sources != Sources::default() {
+        if found.is_none_or(|it| self.is_exported(&it, &copy.record))
+            && copy.sources != Sources::default()
+        {
             let sources = self.fence.sources(name, CLASS).with_attempts(CLAIM_ATTEMPTS);
             sources.update(|last| ready(unless_there(last, &copy.sources))).await?;
         }
-        let record = document.update(|last| ready(unless_there(last, &copy.record))).await?;
+        let made_in = copy.record.made_in.clone().or_else(|| Some(self.fleets[0].into()));
+        let new = Project { made_in, ..copy.record.clone() };
+        let record = document.update(|last| ready(unless_there(last, &new))).await?;
         if record.stage != Stage::Open {
             self.leave(format!(
                 "project {name} has been deleted here, and stays so. If you create it again, it has \
                  its machines back"
             ));
-        } else if !is_same(&record, &copy.record) {
+        } else if !self.is_exported(&record, &copy.record) {
             self.leave(format!(
                 "project {name} is another one here. It has the imported machines and secrets, but not \
                  the export's quotas, tokens or webhooks"

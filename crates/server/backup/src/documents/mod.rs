@@ -13,11 +13,11 @@ use roost_fence::secret::Secret;
 use roost_fence::sources::Sources;
 use roost_fence::usage::Spent;
 use roost_fence::webhooks::Webhook;
-use roost_types::{HostName, Life, Name};
+use roost_types::{HostName, Kind, Life, Name};
 use serde::{Deserialize, Serialize};
 
 pub use self::import::Restorer;
-use crate::item::counted;
+use crate::item::{Item, counted};
 use crate::keys::Users;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct Documents {
     usage: BTreeMap<HostName, BTreeMap<Name, Spent>>,
     /// What the fleet had and the export could not read, each with the reason.
     pub left_out: Vec<String>,
+    /// A line for each token that has been dropped, though one of its machines has not.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stray_tokens: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -69,17 +72,24 @@ impl Documents {
         *self == Self::default()
     }
 
-    /// The machines that tokens are for.
-    pub fn machines_with_tokens(&self) -> BTreeSet<&Name> {
-        self.spaces().flat_map(|(_, it)| it.tokens.values()).flat_map(|it| &it.machines).collect()
-    }
-
-    /// Drops the machine tokens that name any machine but those for which `is_exported` holds. A restored
-    /// fleet would not know that such a machine's life has ended.
-    pub fn drop_stray_tokens(&mut self, is_exported: impl Fn(&Name) -> bool) {
+    /// Drops the machine tokens that name any machine but those among `items`. A restored fleet would
+    /// not know that such a machine's life has ended.
+    pub fn keep_tokens_of(&mut self, items: &[&Item]) {
+        let machines = items.iter().filter(|it| it.log.kind == Kind::Machine);
+        let machines = BTreeSet::from_iter(machines.map(|it| &it.log.name));
         let projects = self.projects.values_mut().map(|it| &mut it.space);
         for Space { tokens, .. } in projects.chain([&mut self.operator]) {
-            tokens.retain(|_, it| it.machines.iter().all(&is_exported));
+            tokens.retain(|id, token| {
+                let (present, absent): (Vec<_>, Vec<_>) =
+                    token.machines.iter().partition(|it| machines.contains(it));
+                if let Some((present, absent)) = present.first().zip(absent.first()) {
+                    self.stray_tokens.push(format!(
+                        "token {id} is left out, as is its machine {absent}. After a restore, make \
+                         a new one for machine {present}"
+                    ));
+                }
+                absent.is_empty()
+            });
         }
     }
 

@@ -18,7 +18,7 @@ use roost_fence::log::{Fenced, Log, Tail};
 use roost_fence::record::{Birth, Holder, Image, Machine, Record, RequestId, State, Volume};
 use roost_fence::tuning::CLAIM_ATTEMPTS;
 use roost_store::{Bucket, Condition, Part};
-use roost_types::{Env, Epoch, Kind, LogName, Name, Position, Purpose};
+use roost_types::{Env, Epoch, Kind, LogName, Name, Position, Purpose, WentBack};
 
 use self::pools::{Lineage, Pools};
 use crate::backup::{Backup, Catalog};
@@ -26,7 +26,7 @@ use crate::check::Checker;
 use crate::documents::{Documents, Restorer};
 use crate::item::{self, Item};
 use crate::progress::Progress;
-use crate::tuning::{CLAIM_TIMEOUT, CLASS, PACKS_AT_ONCE};
+use crate::tuning::{CLAIM_TIMEOUT, CLASS, EPOCH_GAP, LAST_EPOCH_OF_A_GAP, PACKS_AT_ONCE};
 
 const UNFINISHED: &str = "the import is not finished. Run it again once this is put right";
 /// A birth's nonce ends in so many bits that tell which life of a pool it pins.
@@ -42,7 +42,7 @@ pub async fn check_backup(backup: &Backup, items: &[&Item]) -> anyhow::Result<()
     };
     let problems = each(&Progress::new(), "Checking the backup", items, check).await;
     let summary = "the backup is damaged, so nothing was imported. Choose another --export, or \
-                   name only what is not listed here";
+                   leave these out with --except";
     crate::ensure_none(&problems, summary)
 }
 
@@ -64,8 +64,7 @@ pub async fn run(
         bucket: &bucket,
         backup,
         catalog,
-        is_same_fleet,
-        with_tokens: documents.machines_with_tokens(),
+        renewed: Default::default(),
         pools: Pools::new(items, &backup.fleet_id),
         checker: Checker::new(&bucket),
         progress: Progress::new(),
@@ -95,7 +94,8 @@ pub async fn run(
     let bring = async {
         restorer.bring_all_but_tokens().await.context(UNFINISHED)?;
         importer.bring_items(&due, items).await?;
-        restorer.bring_tokens().await.context(UNFINISHED)
+        let renewed = importer.renewed.lock().clone();
+        restorer.bring_tokens(&renewed).await.context(UNFINISHED)
     };
     importer.fence.with_notice(bring).await?;
     let (count, copied) = (item::count(&due), importer.progress.copied());
@@ -104,7 +104,7 @@ pub async fn run(
         println!("{} more had been imported before, and were left alone", items.len() - due.len());
     }
     restorer.print_outcome();
-    if !importer.is_same_fleet && !crate::keys::needed_by(&users).is_empty() {
+    if !is_same_fleet && !crate::keys::needed_by(&users).is_empty() {
         println!(
             "secrets and other values stay encrypted under the exported fleet's cluster key. If this \
              fleet has another, start one host once with that key in ROOST_CLUSTER_KEY_ALSO"
@@ -146,10 +146,8 @@ struct Importer<'a> {
     bucket: &'a Bucket,
     backup: &'a Backup,
     catalog: &'a Catalog,
-    /// Whether the backup was made of this very fleet.
-    is_same_fleet: bool,
-    /// The machines that the tokens which it brings are for.
-    with_tokens: BTreeSet<&'a Name>,
+    /// The machines that have another life here than in the export, so that its tokens do not open them.
+    renewed: parking_lot::Mutex<BTreeSet<Name>>,
     pools: Pools,
     /// It verifies what has been uploaded.
     checker: Checker<'a>,
@@ -225,7 +223,7 @@ impl Importer<'_> {
         {
             bail!(
                 "an image and a snapshot cannot share a name, and the fleet has {other}. Delete it, \
-                 or name only the others"
+                 or leave this out with --except"
             );
         }
         Ok(())
@@ -247,7 +245,9 @@ impl Importer<'_> {
             } else {
                 Stage::Unready(last.clone())
             }),
-            _ => bail!("the fleet has one of that name. Delete it, or name only the others"),
+            _ => {
+                bail!("the fleet has one of that name. Delete it, or leave this out with --except")
+            }
         }
     }
 
@@ -292,9 +292,14 @@ impl Importer<'_> {
         }
     }
 
-    /// Makes the index say that the item was born, so that the loss of its log would be noticed.
+    /// Makes the index say that the item was born, so that the loss of its log would be noticed. Also
+    /// notes whether it has kept its life.
     async fn note_birth(&self, item: &Item) -> anyhow::Result<()> {
         let tail = self.fence.log(item.log.clone()).tail(CLASS).await?;
+        let life_in = |record: &Record| record.machine().map(Machine::life);
+        if tail.as_ref().and_then(|tail| life_in(&tail.record)) != life_in(&item.record) {
+            self.renewed.lock().insert(item.log.name.clone());
+        }
         if let Some(birth) = tail.and_then(|tail| tail.record.birth()) {
             let intent = Intent { log: item.log.clone(), position: birth.position };
             self.fence.write_birth_note(&intent, CLASS).await?;
@@ -386,14 +391,12 @@ impl Importer<'_> {
                 // A life that the fleet has seen end stays ended, and so do its tokens.
                 let (life, is_free) = (machine.life(), last.and_then(Record::next_mark).is_none());
                 let goes_on = is_free && Record::next_epoch(last) <= life.unmarked().0;
-                let has_tokens = self.with_tokens.contains(&item.log.name);
-                (machine.kept_life, machine.mark) = ((goes_on && has_tokens).then_some(life), None);
+                (machine.kept_life, machine.mark) = (goes_on.then_some(life), None);
                 machine.origin = origin;
-                self.renew(machine, birth, request, epoch);
                 if let Some(volume) = item.volume() {
                     let holder = Holder { machine: item.log.name.clone(), birth };
                     match self.reserve_volume(&volume, item, holder, epoch).await {
-                        Ok(Ok(())) => {}
+                        Ok(Ok(reserved_in)) => epoch = epoch.max(reserved_in),
                         // The machine that another run has brought meanwhile may have written it.
                         Err(error) if log.tail_from(position, CLASS).await?.is_none() => {
                             return Err(error);
@@ -401,6 +404,7 @@ impl Importer<'_> {
                         Ok(Err(Fenced)) | Err(_) => return Ok(Err(Fenced)),
                     }
                 }
+                self.renew(machine, birth, request, epoch);
             }
             State::Volume(volume) => {
                 (volume.birth, volume.request, volume.origin) = (birth, request, origin)
@@ -413,18 +417,13 @@ impl Importer<'_> {
         Ok(self.in_time(log.claim(last, epoch, state, CLASS)).await?.map(drop))
     }
 
-    /// The epoch that a machine begins with. If the fleet has lost the name's log, only the export
-    /// still tells which epochs are used up, and with them the lives that old tokens are for. In any
-    /// fleet, so is an epoch that a checkpoint is named for, since a host would make that id again.
+    /// The epoch that a machine begins with. It is above all that its clients can have seen: of its original
+    /// after the export, and of an earlier import of the same export.
     fn first_epoch(&self, item: &Item, last: Option<&Record>) -> Epoch {
-        let next = Record::next_epoch(last);
-        let checkpoints = item.record.machine().into_iter().flat_map(|it| &it.checkpoints);
-        let named = checkpoints
-            .filter_map(|it| it.id.rsplit_once('-')?.1.parse::<u32>().ok())
-            .map(|it| Epoch(it.into()));
-        let goes_on = self.is_same_fleet || self.with_tokens.contains(&item.log.name);
-        let used = named.chain(goes_on.then_some(item.record.epoch));
-        used.map(Epoch::next).fold(next, Epoch::max)
+        let age_s = self.bucket.unix_time_ms().saturating_sub(self.catalog.began_unix_ms) / 1000;
+        let exported = item.record.epoch;
+        let beyond = Epoch(exported.0.saturating_add(EPOCH_GAP + age_s).min(LAST_EPOCH_OF_A_GAP));
+        beyond.max(exported.next()).max(Record::next_epoch(last))
     }
 
     /// Makes an exported machine into one that begins a new life.
@@ -439,6 +438,10 @@ impl Importer<'_> {
         let now_unix_ms = self.bucket.unix_time_ms();
         machine.move_timeout(stopped_unix_ms, now_unix_ms);
         machine.mark_imported(now_unix_ms);
+        // Its clients may have written to it since the export. Nothing is ever written to a snapshot.
+        let is_snapshot = matches!(machine.profile.purpose, Purpose::SnapshotOf(_));
+        machine.went_back = (!is_snapshot).then(|| WentBack::at(now_unix_ms));
+        machine.unbroken = None;
         // Its original may still be running, and would then have each scheduled job run twice.
         machine.awaits_first_call = machine.profile.wake_every_s > 0;
     }
@@ -461,16 +464,17 @@ impl Importer<'_> {
         Ok(())
     }
 
+    /// Returns the epoch that the volume has been reserved in, perhaps by another run.
     async fn reserve_volume(
         &self,
         name: &LogName,
         machine: &Item,
         holder: Holder,
         epoch: Epoch,
-    ) -> anyhow::Result<Result<(), Fenced>> {
+    ) -> anyhow::Result<Result<Epoch, Fenced>> {
         let (last, volume) = self.untouched_volume(name, machine).await?;
         match &volume.holder {
-            Some(held) if *held == holder => return Ok(Ok(())),
+            Some(held) if *held == holder => return Ok(Ok(last.epoch)),
             // Another run meant the same birth to pin another pool. It must not land without its volume.
             Some(held)
                 if (&held.machine, held.birth.position)
@@ -486,7 +490,7 @@ impl Importer<'_> {
         }
         let state = State::Volume(Box::new(Volume { holder: Some(holder), ..volume }));
         let log = self.fence.log(name.clone());
-        Ok(self.in_time(log.claim(Some(&last), epoch, state, CLASS)).await?.map(drop))
+        Ok(self.in_time(log.claim(Some(&last), epoch, state, CLASS)).await?.map(|_| epoch))
     }
 
     /// The end of the log of the volume that `machine` needs, if that is still as it was imported

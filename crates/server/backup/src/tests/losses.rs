@@ -2,6 +2,7 @@
 
 use roost_fence::data_keys::{self, WrappedKey};
 use roost_fence::image::HIDDEN;
+use roost_fence::lease::{Lease, RideOut, TERM};
 use roost_fence::record::Share;
 use roost_store::{Condition, Part};
 use roost_types::Encrypted;
@@ -46,18 +47,15 @@ impl Store {
             .unwrap()
     }
 
+    pub(super) async fn lease(&self) -> Lease {
+        let (host, address) = ("host".parse().unwrap(), ([127, 0, 0, 1], 1).into());
+        self.fence().acquire_lease(host, address, RideOut::new(Some(TERM), false), || ()).await
+    }
+
     async fn delete_machine(&self, log: LogName) {
         let last = self.last(log.clone()).await;
         let tombstone = State::Tombstone(last.tombstone());
-        let (fence, address) = (self.fence(), ([127, 0, 0, 1], 1).into());
-        let lease = fence
-            .acquire_lease(
-                "host".parse().unwrap(),
-                address,
-                roost_fence::lease::RideOut::new(Some(roost_fence::lease::TERM), false),
-                || (),
-            )
-            .await;
+        let (fence, lease) = (self.fence(), self.lease().await);
         let vacancy = fence.vacancy(&last, &lease, CLASS).await.unwrap().unwrap();
         fence.log(log).take_over(vacancy, tombstone, CLASS).await.unwrap();
     }

@@ -418,3 +418,20 @@ async fn an_export_that_the_backup_has_no_room_for_adds_no_catalog() {
     assert!(complaint.contains("cannot write to the backup"), "{complaint}");
     assert_eq!(keeper.objects("backup/exports/").await, []);
 }
+
+/// L3192.
+#[tokio::test]
+async fn a_whole_import_can_leave_out_a_machine_that_stands_in_its_way() {
+    let (lab, keeper, other) = tokio::join!(Lab::start(1), Lab::start(0), Lab::start(1));
+    crate::projects::project(&lab.client(0), "acme", json!({})).await.make("mole").await;
+    lab.client(0).make("vole").await;
+    other.client(0).make("vole").await;
+    succeeds(&mut with_backup(&lab, &keeper, "export", "")).await;
+    let refused = with_backup(&other, &keeper, "import", "").output().await.unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("--except"), "{refused:?}");
+
+    succeeds(&mut with_backup(&other, &keeper, "import", "--except vole")).await;
+    let client = other.client(0);
+    client.call(&get("/v1/projects/acme")).await.unwrap();
+    until("the machine is known", async || client.machine("mole").await.is_ok()).await;
+}

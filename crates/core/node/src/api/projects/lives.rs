@@ -96,6 +96,7 @@ impl Node {
                 machines: [].into(),
                 volumes: [].into(),
                 freed_unix_ms,
+                made_in: None,
             }),
         };
         let freed_unix_ms = self.change_project(name, create).await?.freed_unix_ms;
