@@ -193,6 +193,9 @@ tagged! {
         required egress_headers: Option<BTreeMap<Domain, Headers>>,
         /// Replaces all the variables that its commands get. New in format 7.
         required environment: Option<BTreeMap<String, Encrypted>>,
+        /// Says that the caller of a fork has been told that the machine went back at this date. An owner
+        /// that does not know this field has counted the fork's share as such.
+        ignorable told_of_loss_at_unix_ms: Option<u64>,
     }
 }
 

@@ -32,6 +32,11 @@ impl WentBack {
         self.told_unix_ms.is_none_or(|told| since(told) < Self::TELL_FOR)
     }
 
+    /// Whether any save has been answered with it.
+    pub fn has_been_told(self) -> bool {
+        self.told_unix_ms.is_some()
+    }
+
     /// Notes a save, whose client is told.
     pub fn after_a_save(self, now_unix_ms: u64) -> Self {
         Self { told_unix_ms: self.told_unix_ms.or(Some(now_unix_ms)), ..self }

@@ -205,10 +205,12 @@ impl Edit {
             Self::TakeBack { went_back, .. } => *went_back,
             Self::AcceptGoingBack(at) => before.filter(|it| it.at_unix_ms != *at),
             // Only a client's save makes these.
-            Self::StayAsleep { .. }
-            | Self::Checkpoint(_)
-            | Self::Share(None)
-            | Self::ShareWithVolume { .. } => Some(before?.after_a_save(now_unix_ms)),
+            Self::StayAsleep { .. } | Self::Checkpoint(_) => {
+                Some(before?.after_a_save(now_unix_ms))
+            }
+            Self::Update(it) if it.update.told_of_loss_at_unix_ms == Some(before?.at_unix_ms) => {
+                Some(before?.after_a_save(now_unix_ms))
+            }
             _ => before,
         }
     }
