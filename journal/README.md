@@ -19,7 +19,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | --- | --- |
 | who owns a machine | [the fence](decisions/fence.md), [a head or a log](decisions/fence-head-or-log.md), [the lease](decisions/lease.md), [witnesses](decisions/witnesses.md), [the default ride-out](decisions/default-ride-out.md), [relaying](decisions/relaying.md), [resigning](decisions/resigning.md), [leaving](decisions/leaving.md), [restarts](decisions/restarts.md), [paced moves](decisions/paced-moves.md), [restarting in place](decisions/restarting-in-place.md), [starved hosts](decisions/starved-hosts.md), [slow computers](decisions/slow-computers.md), [what a takeover rests on](decisions/takeover-proof.md), [rescue](decisions/rescue.md), [the second claim](decisions/second-claim.md), [absent hosts](decisions/absent-hosts.md), [losing many hosts](decisions/losing-many.md), [zones](decisions/zones.md), [unclaimed sleepers](decisions/unclaimed-sleepers.md), [schedules](decisions/schedules.md), [reasons to run](decisions/reasons-to-run.md), [deadlines](decisions/deadlines.md), [routing](decisions/routing.md), [holding or refusing](decisions/holding-or-refusing.md), [lingering](decisions/lingering.md), [private connections](decisions/private-connections.md), [superseded guests](decisions/superseded-guests.md) |
 | what hosts tell each other | [membership](decisions/membership.md), [replication](decisions/replication.md), [the reconciler](decisions/reconciler.md), [the peer transport](decisions/peer-transport.md), [fewer connections](decisions/fewer-connections.md), [gossip in a mass failover](decisions/gossip-floods.md), [lists by label](decisions/lists.md), [large replicas](decisions/large-replicas.md), [thousands of hosts](decisions/thousands-of-hosts.md), [reasons to list](decisions/reasons-to-list.md), [marking a delete](decisions/marked-intent-records.md) |
-| what is stored | [the chunk layout](decisions/chunk-layout.md), [a Linux machine's sleeps](decisions/linux-sleeps.md), [the cache](decisions/cache.md), [keeping the cache](decisions/kept-cache.md), [collection and forks](decisions/collection.md), [forks with volumes](decisions/forks-with-volumes.md), [sets of forks](decisions/sets-of-forks.md), [erasing a deleted machine](decisions/redaction.md), [compression](decisions/compression.md), [damage](decisions/damage.md), [backups](decisions/backups.md), [restoring a whole fleet](decisions/whole-restores.md), [patches](decisions/patches.md) |
+| what is stored | [the chunk layout](decisions/chunk-layout.md), [a Linux machine's sleeps](decisions/linux-sleeps.md), [the cache](decisions/cache.md), [keeping the cache](decisions/kept-cache.md), [collection and forks](decisions/collection.md), [forks with volumes](decisions/forks-with-volumes.md), [sets of forks](decisions/sets-of-forks.md), [erasing a deleted machine](decisions/redaction.md), [compression](decisions/compression.md), [damage](decisions/damage.md), [backups](decisions/backups.md), [restoring a whole fleet](decisions/whole-restores.md), [what a birth records](decisions/births.md), [patches](decisions/patches.md) |
 | the bucket | [the limiter](decisions/limiter.md), [backing off by folder](decisions/backing-off.md), [its distance](decisions/bucket-distance.md), [uploads](decisions/uploads.md), [prefetching](decisions/prefetch.md), [chunks from other hosts](decisions/shared-packs.md), [a host's budget](decisions/bucket-budget.md), [mass recovery](decisions/mass-recovery.md), [a wipe at the peak](decisions/wipe-at-peak.md), [the data path in an outage](decisions/riding-out.md), [volume writes](decisions/volume-writes.md), [checksums on uploads](decisions/upload-checksums.md), [its keys](decisions/bucket-keys.md), [the local server](decisions/bucket-server.md), [its full disk](decisions/full-bucket.md) |
 | guests | [paging](decisions/paging.md), [starting guests](decisions/starting-guests.md), [busy guests](decisions/busy-guests.md), [hung guests and `force`](decisions/force.md), [files in a guest's cache](decisions/cached-files.md), [the recovery point](decisions/recovery-point.md), [Linux guests](decisions/linux-guests.md), [container images](decisions/container-images.md), [pulls and builds](decisions/image-builds.md), [each part of a recipe](decisions/recipes.md), [flushing memory](decisions/flushing-memory.md), [limits inside a guest](decisions/guest-limits.md), [noisy neighbours](decisions/neighbours.md), [guests that outgrow their host](decisions/shortage.md), [what a host knows for a guest](decisions/state-beside-a-guest.md), [a fleet's processor](decisions/fleet-processor.md), [several processors](decisions/processors.md), [testing KVM](decisions/kvm.md), [packages](decisions/packages.md), [hosts that are not alike](decisions/platforms.md), [what every image has](decisions/any-image.md), [E2B](decisions/e2b.md), [its interpreter and frameworks](decisions/e2b-frameworks.md), [the agent's memory](decisions/agent-memory.md), [a command's clients](decisions/named-clients.md), [guessing what an SDK has read](decisions/guessing-output.md), [sealed snapshots](decisions/sealed-snapshots.md), [telling of a loss](decisions/telling-of-a-loss.md), [sleeping while waiting](decisions/sleeping-while-waiting.md), [supplying init and the kernel](decisions/supplied-init.md) |
 | speed | [measuring](decisions/measuring.md), [paused guests](decisions/paused.md), [their memory](decisions/paused-memory.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [restores of Linux guests](decisions/linux-restores.md), [their cold wakes](decisions/linux-cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md), [admission control](decisions/admission.md), [the CPU's scheduler](decisions/cpu-scheduler.md), [backlogs](decisions/backlogs.md), [a guest's limit](decisions/adaptive-concurrency.md), [the stampede](decisions/stampede.md), [bursts of creates and deletes](decisions/create-bursts.md), [dormant machines](decisions/dormant-machines.md), [their cycles](decisions/cheap-cycles.md), [sleeps that are abandoned](decisions/abandoned-sleeps.md), [the rest of their pages](decisions/fetching-the-rest.md), [freed memory](decisions/freed-memory.md) |

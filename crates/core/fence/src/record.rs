@@ -128,11 +128,24 @@ tagged! {
         required awaited: Vec<AwaitedGuest>,
         /// In a release, says that nobody has seen anything of the epochs after that of such a guest.
         ignorable unseen_since: Option<Epoch>,
-        /// If it was imported together with its tokens, the life that those are for.
+        /// If it was imported under a name that had had no later life, the life that its tokens are for.
         ignorable kept_life: Option<Life>,
         /// In a release, the host that is about to claim it. This is a hint, and binds nobody.
         ignorable heir: Option<IncarnationId>,
+        /// For a fork, what its [`Receipt`] has no place for. Builds of format 7 did not store this.
+        ignorable fork_answer: Option<ForkAnswer>,
+        /// See [`Machine::was_made_by`].
+        ignorable request_fields: u8,
     }
+}
+
+/// What a fork's caller was told, though it depended on the parent and the hosts of that moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkAnswer {
+    /// Whether it had memory that a host could resume.
+    pub is_memory_kept: bool,
+    /// When its parent had gone back, if that was news.
+    pub parent_went_back_unix_ms: Option<u64>,
 }
 
 tagged! {
@@ -658,6 +671,13 @@ impl Machine {
         if let Some(timeout) = &mut Arc::make_mut(&mut self.profile).timeout_unix_ms {
             *timeout = timeout.saturating_add(to_unix_ms).saturating_sub(from_unix_ms);
         }
+    }
+
+    /// Whether this is a repeat of the `request` that made it. A request's hash has no names of fields, and
+    /// so does not tell which of its optional `fields` it had. Those have a bit each, or 0 if not known.
+    pub fn was_made_by(&self, request: RequestId, fields: u8) -> bool {
+        let are_known = self.request_fields != 0 && fields != 0;
+        self.receipt.request == request && (!are_known || self.request_fields == fields)
     }
 
     /// Which of the machines that have had its name this is, as tokens tell it.

@@ -35,6 +35,9 @@ pub struct Webhook {
     pub since_unix_ms: u64,
     /// What its maker has chosen.
     pub settings: WebhookSettings,
+    /// Whether it was made enabled, which `request` leaves out. Builds of format 7 did not store this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was_made_enabled: Option<bool>,
 }
 
 /// What can be chosen for a webhook.

@@ -5,7 +5,7 @@
 
 use roost_gossip::{Gossip, Member, Status, Summary};
 use roost_types::{
-    Drivers, Incarnation, IncarnationId, Instant, LogName, Name, Platform, Row, Settings,
+    Drivers, HostName, Incarnation, IncarnationId, Instant, LogName, Name, Platform, Row, Settings,
 };
 
 use crate::liveness::FailureDetector;
@@ -226,6 +226,25 @@ pub(crate) fn less_busy_first(
         }
     }
     two.into_iter().flatten().chain(hosts)
+}
+
+/// Whether `host` is a machine's `owner`, or one that the owner could offer it to.
+pub(crate) fn may_run(host: &Member, owner: Option<&HostName>) -> bool {
+    owner == Some(&host.incarnation.host) || has_room(&host.summary) && !host.summary.draining
+}
+
+/// Whether memory that was saved on `platform` can be resumed by a living host that `may_take` the machine.
+pub(crate) fn can_resume(
+    gossip: &Gossip,
+    settings: &Settings,
+    platform: Option<Platform>,
+    may_take: impl Fn(&Member) -> bool,
+) -> bool {
+    let is_able = |host: &Member| {
+        let fit = Fit::of(settings.memory_mib, platform, &host.summary);
+        host.status != Status::Dead && may_take(host) && !fit.loses_memory
+    };
+    platform.is_none() || gossip.members().iter().any(is_able)
 }
 
 pub(crate) fn has_room(summary: &Summary) -> bool {

@@ -237,10 +237,7 @@ impl Oracle {
         for (index, other) in self.ledger.attempts.iter().enumerate() {
             let is_same = matches!(&other.outcome, Some(Ok(it)) if it.made == reply.made);
             let is_alone = !is_same || other.first == attempt.first;
-            // That is in a header, and tells of the parent as each attempt found it.
-            let is_equal =
-                |it: &Reply| Reply { went_back: reply.went_back, ..it.clone() } == *reply;
-            let differs = is_same && matches!(&other.outcome, Some(Ok(it)) if !is_equal(it));
+            let differs = is_same && matches!(&other.outcome, Some(Ok(it)) if it != reply);
             demand!(self, !differs, "idempotency", "{id:?} got {reply:?}, unlike call {index}");
             demand!(self, is_alone, "unique-name", "{id:?} and call {index} made {:?}", reply.made);
         }

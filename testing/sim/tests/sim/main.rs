@@ -1,6 +1,7 @@
 //! Scripted scenarios under the simulator's checks, and tests of the simulator itself.
 
 mod backlogs;
+mod births;
 mod breakages;
 mod busy_fleet;
 mod cached_files;

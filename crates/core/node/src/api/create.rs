@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_fence::record::{LastSibling, Machine, Receipt, Record, RequestId, Snapshot};
+use roost_fence::record::{ForkAnswer, LastSibling, Machine, Receipt, Record, RequestId, Snapshot};
 use roost_store::Class;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{
@@ -18,16 +18,19 @@ use super::status::{MachineInfo, MachineState};
 use super::{Node, Target, names};
 use crate::calls::{Create, Detail, Forked};
 use crate::cpu::Job;
+use crate::ranking::can_resume;
 use crate::replica::name_taken;
 use crate::tuning::api::PLACE_WITHIN;
 
 /// A new machine and, for a fork, the epoch that its parent was in.
-type Made = (MachineInfo, Epoch);
+pub(super) type Made = (MachineInfo, Epoch);
 
 /// The name that a request for a new machine takes, and what tells a repeat of that request.
 #[derive(Clone)]
 pub struct Naming {
     request: RequestId,
+    /// See [`Machine::was_made_by`].
+    request_fields: u8,
     pub(super) call: u32,
     name: Name,
     /// The only life of the name that the caller's token may begin.
@@ -55,7 +58,7 @@ impl Naming {
     }
 
     pub(super) fn has_made(&self, machine: &Machine) -> bool {
-        machine.receipt.request == self.request
+        machine.was_made_by(self.request, self.request_fields)
     }
 
     /// The new machine's name.
@@ -66,6 +69,12 @@ impl Naming {
     /// Makes this a request for a machine of this `build`, whatever its image's name stands for by then.
     pub fn of_build(self, build: Option<[u8; 16]>) -> Self {
         Self { build, ..self }
+    }
+
+    /// Tells which of the request's optional fields it `has`, since two of those may hash alike.
+    pub fn with_fields(self, has: &[bool]) -> Self {
+        assert!(has.len() <= u8::BITS as usize);
+        Self { request_fields: has.iter().rfold(0, |bits, &it| bits << 1 | u8::from(it)), ..self }
     }
 
     /// Makes this a request for a fork of the same moment as `first`. A machine of its name that is
@@ -82,9 +91,9 @@ impl Naming {
         profile: impl Into<Arc<Profile>>,
         forked: Option<Forked>,
     ) -> Create {
-        let Self { request, call, life, .. } = *self;
+        let Self { request, request_fields, call, life, .. } = *self;
         let create = Create::new(request, call, life, settings, profile.into(), forked);
-        Create { last_sibling: self.last_sibling.clone(), ..create }
+        Create { last_sibling: self.last_sibling.clone(), request_fields, ..create }
     }
 }
 
@@ -131,7 +140,7 @@ impl Node {
         let (forked, image) =
             self.start_from_image(&settings, naming.build, self.deadline()).await?.unzip();
         let create = Create { image, ..naming.create(settings, profile, forked) };
-        Ok(self.place_under_a_name(naming, create, self.deadline()).await?.0)
+        Ok(self.place_under_a_name(naming, create, self.deadline()).await?.0.0)
     }
 
     /// Refuses a create or a fork at once, while this host has more of its project's than it can make.
@@ -200,7 +209,7 @@ impl Node {
             }
             // If its child has been deleted meanwhile, the call is no longer a repeat.
             if let Some(born) = self.at_birth(naming, &child).await? {
-                return Ok((self.as_born(child, &born), epoch, Some(born)));
+                return Ok((self.as_born(child, born.fork_answer, &born), epoch, Some(born)));
             }
             if self.env().now() + PLACE_WITHIN >= deadline {
                 let why = "the machine that this call made is being deleted";
@@ -238,10 +247,16 @@ impl Node {
         Ok(birth.as_ref().and_then(Record::machine).cloned())
     }
 
-    /// Completes the answer about a fork that an earlier call may have `made`, by what it was `born` with.
-    pub(super) fn as_born(&self, made: MachineInfo, born: &Machine) -> MachineInfo {
+    /// Completes the answer about a fork that an earlier call may have `made`, by what is `stored`
+    /// with it, and by what it or a sibling was `born` with.
+    pub(super) fn as_born(
+        &self,
+        made: MachineInfo,
+        stored: Option<ForkAnswer>,
+        born: &Machine,
+    ) -> MachineInfo {
         MachineInfo {
-            memory_kept: Some(self.will_resume(&made, &born.saved)),
+            memory_kept: Some(self.answer_fork(stored, &made, &born.saved)),
             labels: Some(born.profile.labels.clone()),
             sleeps_while_waiting: born.profile.sleep_while_waiting,
             wake_every_s: born.profile.wake_every_s,
@@ -249,8 +264,20 @@ impl Node {
         }
     }
 
-    fn will_resume(&self, machine: &MachineInfo, snapshot: &Snapshot) -> bool {
-        snapshot.resume.is_some() && self.can_resume(machine, snapshot.platform)
+    /// Has this call give the warning that is `stored` with a `fork`, and returns whether its memory was kept.
+    fn answer_fork(
+        &self,
+        stored: Option<ForkAnswer>,
+        fork: &MachineInfo,
+        saved: &Snapshot,
+    ) -> bool {
+        let Some(stored) = stored else {
+            // A build of format 7 made it. Hosts fill up and drain, so a repeat goes only by their kinds.
+            return saved.resume.is_some()
+                && can_resume(&self.host.gossip, &fork.settings, saved.platform, |_| true);
+        };
+        self.warn_of_going_back(stored.parent_went_back_unix_ms);
+        stored.is_memory_kept
     }
 
     /// The same as [`Node::fork_with`], under a name that has been worked out. It does not tell
@@ -271,7 +298,7 @@ impl Node {
             return naming.first_answer_from(&holder).ok_or_else(taken);
         }
         extras.apply(&Profile::default(), &mut Settings::default(), self.unix_time_ms())?;
-        match self.share_and_place(naming, parent, checkpoint, extras).await {
+        match self.reserve_and_fork(naming, parent, checkpoint, extras).await {
             Err(refusal) if !is_known && refusal.code != Code::Interrupted => {
                 match self.already_made(naming).await {
                     Err(_) if refusal.code.is_retryable() => Err(refusal),
@@ -314,7 +341,7 @@ impl Node {
         Ok(())
     }
 
-    async fn share_and_place(
+    pub(super) async fn share_and_place(
         &self,
         naming: &Naming,
         parent: Target<'_>,
@@ -329,6 +356,8 @@ impl Node {
             if extras.purpose != Purpose::General {
                 self.refuse_if_gone_back(parent.name, report.went_back.map(|it| it.at_unix_ms))?;
             }
+            let is_save = checkpoint.is_none() || extras.volume.is_some();
+            let went_back = report.went_back.filter(|_| is_save);
             let row = report.row.machine().ok_or_else(strange_answer)?;
             let (forked, inherited, copy) = match report.detail {
                 Detail::Shared(forked, inherited) => (forked, inherited, None),
@@ -344,7 +373,11 @@ impl Node {
             if profile.purpose.is_sandbox() && matches!(inherited.purpose, Purpose::SnapshotOf(_)) {
                 profile.purpose = Purpose::SandboxFrom(parent.name.clone());
             }
-            let create = Create { volume: copy, ..naming.create(settings, profile, Some(*forked)) };
+            let create = Create {
+                volume: copy,
+                parent_went_back_unix_ms: self.date_if_news(went_back),
+                ..naming.create(settings, profile, Some(*forked))
+            };
             match self.place_under_a_name(naming, create, self.deadline()).await {
                 // The share closed before it was pinned. The parent opens another, or is gone.
                 // The deadline comes nearer if this host has begun to lag meanwhile.
@@ -355,7 +388,13 @@ impl Node {
                     tracing::debug!(machine = %naming.name, %error, "a fork is begun again");
                     self.env().sleep(SHORT_PAUSE).await;
                 }
-                placed => return placed,
+                // A repeat is told what the first attempt was, which may have been before this loss.
+                Ok((made, _)) if made.0.memory_kept.is_some() => {
+                    let parent = Target { if_epoch: Some(report.epoch), ..parent };
+                    self.count_as_told(parent, went_back).await;
+                    return Ok(made);
+                }
+                placed => return Ok(placed?.0),
             }
         }
     }
@@ -411,6 +450,7 @@ impl Node {
         let call = self.env().random() as u32;
         Ok(Naming {
             request,
+            request_fields: 0,
             call,
             name,
             life: None,
@@ -443,7 +483,7 @@ impl Node {
         naming: &Naming,
         create: Create,
         deadline: Instant,
-    ) -> Result<Made> {
+    ) -> Result<(Made, Option<ForkAnswer>)> {
         let resumed_mib = create.forked.as_ref().map_or(0, |it| it.snapshot.memory_mib());
         let mib = create.settings.memory_mib.max(resumed_mib);
         let want = (Kind::Machine, std::slice::from_ref(&naming.name), mib);
@@ -455,14 +495,15 @@ impl Node {
             let place = Box::pin(async move { self.place(&naming.name, &create, deadline).await });
             Box::pin(self.within_quotas(project, copy, naming.call, |_| place, |_| true))
         };
-        let Placed { settings, receipt, is_repeat } =
+        let Placed { settings, receipt, fork_answer, is_repeat } =
             self.within_quotas(project, want, naming.call, placing, |_| true).await?;
         let (mut machine, parent_epoch) =
             first_answer(&naming.name, settings, &create.profile, receipt);
         let forked =
             create.forked.filter(|it| !is_repeat && it.origin.parent.kind == Kind::Machine);
-        machine.memory_kept = forked.map(|it| self.will_resume(&machine, &it.snapshot));
-        Ok((machine, parent_epoch))
+        machine.memory_kept =
+            forked.map(|it| self.answer_fork(fork_answer, &machine, &it.snapshot));
+        Ok(((machine, parent_epoch), fork_answer))
     }
 }
 

@@ -45,7 +45,6 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use roost_fence::project::ProjectLife;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
@@ -91,11 +90,8 @@ pub struct Node {
     project: Option<Name>,
     /// The id of that project's token, if a client's call came with one.
     token: Option<Name>,
-    /// The memory that has been reserved already, within its project's quotas, for each machine that
-    /// this handle makes.
-    reserved_mib: u32,
-    /// The life of the project in which that was done.
-    reserved_in: Option<ProjectLife>,
+    /// The room that has been reserved already for the forks that this handle makes.
+    reserved: Option<Arc<projects::Reserved>>,
 }
 
 /// What the steps of one call share.
@@ -162,8 +158,7 @@ impl Node {
             call: None,
             project: None,
             token: None,
-            reserved_mib: 0,
-            reserved_in: None,
+            reserved: None,
         }
     }
 

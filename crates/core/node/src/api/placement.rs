@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use roost_fence::FenceError;
-use roost_fence::record::Receipt;
+use roost_fence::record::{ForkAnswer, Receipt};
 use roost_gossip::Member;
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{
@@ -24,6 +24,7 @@ use crate::tuning::routing::{FAN_OUT, PING_TIMEOUT};
 pub(super) struct Placed {
     pub settings: Settings,
     pub receipt: Receipt,
+    pub fork_answer: Option<ForkAnswer>,
     /// Whether an earlier call made it, of which this one is a repeat.
     pub is_repeat: bool,
 }
@@ -227,7 +228,8 @@ impl Placement<'_> {
                             self.outlive_offers(local).await?;
                         }
                         let (settings, receipt) = (row.settings.clone(), receipt.clone());
-                        return Ok(Placed { settings, receipt, is_repeat });
+                        let fork_answer = report.fork_answer;
+                        return Ok(Placed { settings, receipt, fork_answer, is_repeat });
                     }
                 }
                 Err(RouteError::Full) => continue,

@@ -6,11 +6,14 @@
 //! by [`WentBack`].
 
 use roost_store::Class;
-use roost_types::{Code, Epoch, IncarnationId, Instant, LogName, Name, Position, Result, WentBack};
+use roost_types::{
+    Code, Epoch, IncarnationId, Instant, LogName, Name, Position, Result, Update, WentBack,
+};
 
 use super::status::MachineInfo;
 use super::{Node, Target};
 use crate::calls::{Command, Detail, Report};
+use crate::tuning::api::STATUS_TIMEOUT;
 
 /// The first attempt at a save that may have reached the machine's owner, and did not finish.
 #[derive(Clone, Copy)]
@@ -34,6 +37,26 @@ impl Node {
     pub(super) fn note_save(&self, report: &Report) {
         if let Some(call) = &self.call {
             call.lock().went_back = report.went_back;
+        }
+    }
+
+    /// Has this call warn of a loss at that date, or of none, however long ago that was.
+    pub(super) fn warn_of_going_back(&self, at_unix_ms: Option<u64>) {
+        if let Some(call) = &self.call {
+            call.lock().went_back = at_unix_ms.map(WentBack::at);
+        }
+    }
+
+    /// Notes that the caller of a fork is being told that its `parent` `went_back`. The share cannot note
+    /// that, since the fork may yet be refused. If this fails, the warning is only given for longer.
+    pub(super) async fn count_as_told(&self, parent: Target<'_>, went_back: Option<WentBack>) {
+        let Some(untold) = went_back.filter(|it| !it.has_been_told()) else { return };
+        let update =
+            Update { told_of_loss_at_unix_ms: Some(untold.at_unix_ms), ..Update::default() };
+        let deadline = self.deadline().min(self.env().now() + STATUS_TIMEOUT);
+        let noting = self.command_by(parent, Command::Update(update.into()), deadline);
+        if let Ok(Err(error)) = self.env().timeout_at(deadline, noting).await {
+            tracing::debug!(machine = %parent.name, %error, "cannot note that a loss was told");
         }
     }
 
@@ -71,7 +94,10 @@ impl Node {
             return Ok(machine.epoch);
         }
         let (local, name) = (self.local(), &machine.name);
-        let epochs = machine.epoch.0.saturating_sub(from.0);
+        // An import skips epochs, and its log has no entries for those.
+        let claims =
+            u64::from(local.replica.known_position(&LogName::machine(name)).generation) + 1;
+        let epochs = machine.epoch.0.saturating_sub(from.0).min(claims);
         local.replica.budgets.spend_move_lookup(payer, epochs, self.env().now())?;
         let log = local.fence.log(LogName::machine(name));
         match self.env().timeout_at(self.deadline(), log.moved_to(from, Class::Waiting)).await {

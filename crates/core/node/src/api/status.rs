@@ -15,7 +15,7 @@ use super::{Node, Target};
 use crate::calls::{Answer, Call, Detail, Report, Transition};
 use crate::handler::call_on;
 use crate::local::LocalIncarnation;
-use crate::ranking::{Fit, has_room};
+use crate::ranking::{can_resume, may_run};
 use crate::replica::not_found;
 use crate::routing;
 use crate::tuning::api::STATUS_TIMEOUT;
@@ -337,13 +337,8 @@ impl Node {
     /// Whether memory that was saved on `platform` can be resumed by the owner of `machine`, or by a
     /// host that the owner could offer it to.
     pub(super) fn can_resume(&self, machine: &MachineInfo, platform: Option<Platform>) -> bool {
-        let is_able = |Member { incarnation, summary, status, .. }: &Member| {
-            let is_owner = machine.host.as_ref() == Some(&incarnation.host);
-            *status != Status::Dead
-                && (is_owner || has_room(summary) && !summary.draining)
-                && !Fit::of(machine.settings.memory_mib, platform, summary).loses_memory
-        };
-        platform.is_none() || self.host.gossip.members().iter().any(is_able)
+        let may_take = |host: &_| may_run(host, machine.host.as_ref());
+        can_resume(&self.host.gossip, &machine.settings, platform, may_take)
     }
 }
 

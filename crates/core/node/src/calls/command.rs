@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_chunks::PageRun;
 use roost_fence::project::ProjectLife;
-use roost_fence::record::{Birth, LastSibling, Origin, Receipt, RequestId, Snapshot};
+use roost_fence::record::{Birth, ForkAnswer, LastSibling, Origin, Receipt, RequestId, Snapshot};
 use roost_fence::volume_copy::VolumeCopy;
 use roost_types::{
     Epoch, HostName, Incarnation, Life, Position, Profile, Row, ServiceCounts, Settings, Update,
@@ -160,6 +160,10 @@ tagged! {
         ignorable project_life: Option<ProjectLife>,
         /// What the new machine's record is to say of that.
         ignorable last_sibling: Option<Box<LastSibling>>,
+        /// For a fork, when its parent had gone back, if its caller is to be told.
+        ignorable parent_went_back_unix_ms: Option<u64>,
+        /// Which optional fields `request` has.
+        ignorable request_fields: u8,
     }
 }
 
@@ -308,6 +312,8 @@ tagged! {
         ignorable superseded: Option<String>,
         /// What its guest runs, or else its saved memory.
         ignorable software: Option<Box<roost_types::Software>>,
+        /// After a create, what the machine's record says of that.
+        ignorable fork_answer: Option<ForkAnswer>,
     }
 }
 

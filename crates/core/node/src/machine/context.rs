@@ -83,7 +83,9 @@ pub(super) fn answer_repeated_create(
         machine.life().check(create.life)?;
     }
     match record.machine() {
-        Some(Machine { receipt, birth, .. }) if receipt.request == create.request => {
+        Some(it @ Machine { receipt, birth, .. })
+            if it.was_made_by(create.request, create.request_fields) =>
+        {
             let created = Detail::Created { receipt: receipt.clone(), call: birth.call() };
             Ok(context.status.get().report(&context.name, record, created))
         }

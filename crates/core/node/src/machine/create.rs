@@ -5,13 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log};
-use roost_fence::record::{Birth, Holder, Machine, Receipt, Record, State};
+use roost_fence::record::{Birth, ForkAnswer, Holder, Machine, Receipt, Record, State};
 use roost_store::Class;
-use roost_types::Code;
+use roost_types::{Code, Kind};
 
 use super::context::{Acquired, ActorContext, answer_repeated_create, lapsed};
 use super::message::Envelope;
 use crate::calls::{Create, Forked, Offer, RouteError};
+use crate::ranking::{can_resume, may_run};
 
 impl ActorContext {
     pub(super) async fn create(
@@ -170,6 +171,16 @@ impl ActorContext {
         // A token that forks its machine is good for the fork, whoever's project that is in.
         machine.mark = create.life.and(last).and_then(Record::next_mark);
         machine.last_sibling.clone_from(&create.last_sibling);
+        machine.request_fields = create.request_fields;
+        if machine.origin.as_ref().is_some_and(|it| it.parent.kind == Kind::Machine) {
+            let (saved, here) = (&machine.saved, &machine.receipt.host);
+            let may_take = |host: &_| may_run(host, Some(here));
+            machine.fork_answer = Some(ForkAnswer {
+                is_memory_kept: saved.resume.is_some()
+                    && can_resume(machines.gossip(), &machine.settings, saved.platform, may_take),
+                parent_went_back_unix_ms: create.parent_went_back_unix_ms,
+            });
+        }
         // A sandbox runs from its birth, so its first wake has no mark to write and wait for.
         let now_unix_ms = machines.host.parts.bucket.unix_time_ms();
         machine.keeps_running = create.profile.purpose.is_sandbox()

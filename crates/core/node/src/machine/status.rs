@@ -211,7 +211,9 @@ impl Status {
             (Detail::None, Some(machine)) => Detail::Profile(machine.profile.clone()),
             (detail, _) => detail,
         };
+        let created = record.machine().filter(|_| matches!(detail, Detail::Created { .. }));
         Report {
+            fork_answer: created.and_then(|machine| machine.fork_answer),
             row: record.row(&LogName::machine(name)),
             epoch: record.epoch,
             life: record.machine().map(Machine::life),

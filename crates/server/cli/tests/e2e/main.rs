@@ -56,6 +56,7 @@ mod pauses;
 mod peer_port;
 mod projects;
 mod recoveries;
+mod repeats;
 mod rescue;
 mod restores;
 mod second_claim;

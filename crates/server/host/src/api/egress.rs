@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 use super::Api;
 use super::extract::{IfEpoch, MachineCall, Named, Reply};
 use super::machines::at_epoch;
-use crate::secrets::PlainHeaders;
+use crate::secrets::{FirstUses, PlainHeaders};
 
 /// Where a machine with `outbound` may connect. No rule opens what its host refuses to all guests.
 #[derive(Clone, Default, PartialEq, Deserialize, Serialize, ToSchema)]
@@ -65,16 +65,19 @@ impl Serialize for EgressRules {
 
 impl Api {
     /// Checks the rules that the caller of `node` sets on a machine of `project`, and gives them as its record keeps them.
+    /// Pass the call's outcome through [`Api::bind_after`].
     pub(super) async fn store_rules(
         &self,
         rules: &EgressRules,
         node: &Node,
         project: Option<&Name>,
+        first_uses: &FirstUses,
     ) -> Result<Egress> {
         let mut stored =
             Egress::parse(rules.allow.as_deref(), rules.deny.as_deref().unwrap_or_default())?;
         if let Some(headers) = &rules.headers {
-            stored.headers = self.vault()?.encrypt_headers(node, project, headers).await?;
+            stored.headers =
+                self.vault()?.encrypt_headers(node, project, headers, first_uses).await?;
         }
         Ok(stored)
     }
@@ -84,12 +87,27 @@ impl Api {
         &self,
         rules: &EgressRules,
         call: &MachineCall,
+        first_uses: &FirstUses,
     ) -> Result<Egress> {
         let project = match rules.headers {
             Some(_) => call.node.machine(call.target()).await?.project,
             None => None,
         };
-        self.store_rules(rules, &call.node, project.as_ref()).await
+        self.store_rules(rules, &call.node, project.as_ref(), first_uses).await
+    }
+
+    /// See [`crate::secrets::Vault::bind_after`].
+    pub(super) async fn bind_after<T>(
+        &self,
+        node: &Node,
+        first_uses: FirstUses,
+        outcome: Result<T>,
+    ) -> Result<T> {
+        match self.vault() {
+            Ok(vault) => vault.bind_after(node, first_uses, outcome).await,
+            // No rules have been stored without it.
+            Err(_) => outcome,
+        }
     }
 
     /// The rules of `machine`, as the maker of `call` may see them.

@@ -21,6 +21,7 @@ use super::extract::{
     Forced, IdempotencyKey, IfEpoch, Input, MachineCall, Named, ProjectCall, Reply, epoch_in,
 };
 use crate::error::ErrorBody;
+use crate::secrets::FirstUses;
 
 /// What to make a machine with.
 #[derive(Deserialize, Serialize, ToSchema)]
@@ -206,6 +207,17 @@ impl PartialSchema for Variables {
 }
 
 impl NewMachine {
+    /// Which it has of the fields that its hash leaves out when they are absent. A new one goes last.
+    fn optional_fields(&self) -> [bool; 5] {
+        [
+            self.labels.is_some(),
+            self.egress.is_some(),
+            self.wake_every_s.is_some(),
+            self.sleep_while_waiting.is_some(),
+            self.env.is_some(),
+        ]
+    }
+
     fn settings(&self, default: Settings) -> Settings {
         Settings {
             image: default.image,
@@ -435,13 +447,14 @@ pub async fn create(
 ) -> Reply<Response> {
     call.node.check_labels(new.labels.as_ref())?;
     let naming = call.node.naming(new.name.clone(), key.as_deref(), &("create", &new))?;
+    let (naming, first_uses) = (naming.with_fields(&new.optional_fields()), FirstUses::default());
     let make = || async {
         let settings = new.settings(match &new.image {
             Some(image) => call.node.default_settings(image).await?,
             None => Settings::default(),
         });
         let rules = new.egress.clone().unwrap_or_default();
-        let egress = api.store_rules(&rules, &call.node, call.node.project()).await?;
+        let egress = api.store_rules(&rules, &call.node, call.node.project(), &first_uses).await?;
         let environment = new.env.clone().unwrap_or_default();
         let extras = Extras {
             encrypted_environment: api.vault()?.keyring.encrypt_environment(&environment).await?,
@@ -455,10 +468,9 @@ pub async fn create(
         };
         call.node.create_named(&naming, settings, &extras).await
     };
-    let machine = call
-        .node
-        .or_first_answer(&naming, call.node.with_image(new.image.as_ref(), make).await)
-        .await?;
+    let made = call.node.with_image(new.image.as_ref(), make).await;
+    let made = call.node.or_first_answer(&naming, made).await;
+    let machine = api.bind_after(&call.node, first_uses, made).await?;
     // A repeat gets the first answer, though these may have been changed since.
     let machine = MachineInfo {
         sleeps_while_waiting: new.sleep_while_waiting == Some(true),
@@ -532,8 +544,12 @@ pub async fn update(
         let why = "a machine's token may change only idle_timeout_ms and pause";
         return Err(Code::Forbidden.because(why).into());
     }
+    let first_uses = FirstUses::default();
     let egress = match &new.egress {
-        Some(rules) => Some(need_outbound(api.store_rules_for(rules, &call).await?, new.outbound)?),
+        Some(rules) => Some(need_outbound(
+            api.store_rules_for(rules, &call, &first_uses).await?,
+            new.outbound,
+        )?),
         None => None,
     };
     let egress_headers = match new.egress_headers {
@@ -543,7 +559,7 @@ pub async fn update(
         }
         headers @ Some(_) => {
             let rules = EgressRules { headers, ..EgressRules::default() };
-            Some(api.store_rules_for(&rules, &call).await?.headers)
+            Some(api.store_rules_for(&rules, &call, &first_uses).await?.headers)
         }
         None => None,
     };
@@ -568,7 +584,8 @@ pub async fn update(
         sleep_while_waiting: new.sleep_while_waiting,
         ..Update::default()
     };
-    let machine = call.node.update(call.target(), update).await?;
+    let updated = call.node.update(call.target(), update).await;
+    let machine = api.bind_after(&call.node, first_uses, updated).await?;
     let egress = api.rules_of(&machine, &call).await?;
     let (epoch, env_names) = (machine.epoch, env_names(&machine));
     Ok(at_epoch(epoch, Json(Machine { egress, env_names, ..api.describe(machine) })))

@@ -22,7 +22,7 @@ use roost_fence::Fence;
 use roost_node::Node;
 
 use self::cache::Cache;
-pub use self::headers::PlainHeaders;
+pub use self::headers::{FirstUses, PlainHeaders};
 pub use self::keyring::Keyring;
 pub use self::store::{Changes, SecretName};
 pub use self::template::{has_handle, placeholder};

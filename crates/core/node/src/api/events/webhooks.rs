@@ -81,7 +81,7 @@ impl Node {
         Ok(gap.filter(|&unix_ms| unix_ms + CLOCK_SKEW_MS >= webhook.created_unix_ms))
     }
 
-    /// Makes a webhook. A repeat gets the first one, with the secret that that was given.
+    /// Makes a webhook. A repeat gets the first one as it was made, whatever has been changed since.
     pub async fn create_webhook(
         &self,
         name: &Name,
@@ -92,16 +92,26 @@ impl Node {
             self.request_id(idempotency_key, &("webhook", name, &settings.url, &settings.kinds));
         let (created_unix_ms, since_unix_ms) =
             (self.unix_time_ms(), self.start_of_new_events().await?);
-        let new = Webhook { request, created_unix_ms, since_unix_ms, settings };
+        let was_made_enabled = Some(settings.is_enabled);
+        let new = Webhook { request, created_unix_ms, since_unix_ms, settings, was_made_enabled };
+        let is_another = |it: &Webhook| {
+            it.request != request || it.was_made_enabled.or(was_made_enabled) != was_made_enabled
+        };
         self.change_webhooks(None, |all, _| {
             match all.entry(name.clone()).or_insert_with(|| new.clone()).clone() {
-                other if other.request != request => {
+                other if is_another(&other) => {
                     Err(Code::NameTaken.because(format!("there is already a webhook {name}")))
                 }
                 _ if all.len() > MAX_WEBHOOKS => Err(Code::QuotaExceeded.because(format!(
                     "a project may have {MAX_WEBHOOKS} webhooks; delete one first"
                 ))),
-                made => Ok(made),
+                made => {
+                    let secret = made.settings.secret;
+                    Ok(Webhook {
+                        settings: WebhookSettings { secret, ..new.settings.clone() },
+                        ..made
+                    })
+                }
             }
         })
         .await

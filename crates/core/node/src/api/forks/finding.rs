@@ -106,11 +106,12 @@ impl Attempt<'_> {
     }
 
     /// Counts a `machine` that is of the set's moment as made.
-    fn take(&mut self, node: &Node, number: usize, Machine { settings, receipt, .. }: &Machine) {
+    fn take(&mut self, node: &Node, number: usize, machine: &Machine) {
+        let Machine { settings, receipt, fork_answer, .. } = machine;
         let (fork, born) = (&mut self.forks[number], self.born.as_ref().expect("it has a moment"));
         let (made, _) =
             first_answer(fork.naming.name(), settings.clone(), &born.profile, receipt.clone());
-        fork.outcome = Ok(node.as_born(made, born));
+        fork.outcome = Ok(node.as_born(made, *fork_answer, born));
     }
 
     fn log_of(&self, number: usize) -> LogName {

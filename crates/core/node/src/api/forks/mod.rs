@@ -12,17 +12,19 @@
 //! the refusal to its repeat.
 
 mod finding;
+mod room;
 
 use futures::{StreamExt, stream};
 use roost_fence::record::{LastSibling, Machine};
 use roost_store::Class;
 use roost_types::tuning::RETRY_INTERVAL;
-use roost_types::{Code, Drivers, Epoch, Error, Kind, LogName, Name, Result, Settings};
+use roost_types::{Code, Epoch, Error, Kind, LogName, Result, Settings};
 use serde::Serialize;
 
+use self::room::Cost;
 use super::command::strange_answer;
 use super::{Extras, MachineInfo, Naming, Node, Target};
-use crate::calls::Forked;
+use crate::calls::{Create, Forked};
 use crate::replica::name_taken;
 use crate::tuning::api::{FORKS_AT_ONCE, MAX_FORKS, PLACE_WITHIN};
 
@@ -65,13 +67,6 @@ struct Fork {
     is_stray: bool,
 }
 
-/// What each fork takes up.
-struct Cost {
-    needs: Drivers,
-    project: Option<Name>,
-    memory_mib: u32,
-}
-
 #[roost_types::boxed]
 impl Node {
     /// Makes a set of forks, and fails unless every one exists. Also returns the parent's epoch then.
@@ -102,23 +97,6 @@ impl Node {
         Ok(attempt.forks.into_iter().map(|it| it.outcome).collect())
     }
 
-    /// The memory that a fork of `parent` resumes with, or 0 if that is plainly within its settings.
-    async fn resumed_mib(&self, parent: &Name, checkpoint: Option<&str>) -> Result<u32> {
-        let log = LogName::machine(parent);
-        let kept_mib =
-            self.host.gossip.get(&log).and_then(|it| Some(it.machine()?.kept_memory_mib));
-        if kept_mib.unwrap_or(0) == 0 {
-            return Ok(0);
-        }
-        let record = self.host.replica.read(&log, self.deadline()).await?;
-        let Some(machine) = record.machine() else { return Ok(0) };
-        let Some(id) = checkpoint else {
-            return Ok(machine.larger_guest_mib.max(machine.saved.memory_mib()));
-        };
-        let kept = machine.checkpoints.iter().find(|it| it.id == id);
-        Ok(kept.map_or(0, |it| it.snapshot.memory_mib()))
-    }
-
     /// Makes the fork of this `number`, which starts as its sibling was `born`. Also returns whether it is
     /// new, and not the work of another attempt.
     async fn fork_like(
@@ -131,13 +109,18 @@ impl Node {
         let origin = born.origin.clone().ok_or_else(strange_answer)?;
         let parent_epoch = born.receipt.parent_epoch.unwrap_or_default();
         let forked = Forked { snapshot: born.saved.clone(), origin, parent_epoch };
-        let create = naming.create(born.settings.clone(), born.profile.clone(), Some(forked));
-        let made = loop {
+        let create = Create {
+            parent_went_back_unix_ms: born
+                .fork_answer
+                .map_or_else(|| self.saved_after_going_back(), |it| it.parent_went_back_unix_ms),
+            ..naming.create(born.settings.clone(), born.profile.clone(), Some(forked))
+        };
+        let ((made, _), stored) = loop {
             match self.place_under_a_name(&naming, create.clone(), self.deadline()).await {
                 Err(refusal)
                     if refusal.code == Code::Overloaded
                         && self.env().now() < self.deadline() - 2 * PLACE_WITHIN => {}
-                placed => break placed?.0,
+                placed => break placed?,
             }
             self.env().sleep(self.env().jitter(2 * RETRY_INTERVAL)).await;
         };
@@ -149,7 +132,7 @@ impl Node {
                 return Err(name_taken(&LogName::machine(naming.name())));
             }
         }
-        Ok((self.as_born(made, born), is_new))
+        Ok((self.as_born(made, stored, born), is_new))
     }
 }
 
@@ -255,15 +238,15 @@ impl<'a> Attempt<'a> {
             let why = "two attempts at this call have made forks of different moments";
             return Err(Code::NameTaken.because(why));
         }
-        let Cost { needs, project, memory_mib } = Box::pin(self.cost(node)).await?;
+        let Cost { settings, project, memory_mib } = Box::pin(self.cost(node)).await?;
         let name_of = |number: usize| self.forks[number].naming.name().clone();
         let names = Vec::from_iter(self.missing().into_iter().map(name_of));
         if self.needs_all && names.len() > 1 {
-            Box::pin(node.check_slots_for(names.len(), needs)).await?;
+            Box::pin(node.check_slots_for(names.len(), settings.needs())).await?;
         }
         let (want, call) = ((Kind::Machine, &names[..], memory_mib), self.forks[0].naming.call);
-        let making = |reserved_in| {
-            let node = Node { reserved_mib: memory_mib, reserved_in, ..node.clone() };
+        let making = |life| {
+            let node = node.having_reserved(project.as_ref(), life, (memory_mib, 0));
             Box::pin(async move {
                 self.make(&node).await?;
                 let awaits_repeat = self.asked.key.is_some() && self.may_be_mended();
@@ -276,18 +259,13 @@ impl<'a> Attempt<'a> {
 
     /// It fails if there is nothing to make the forks from.
     async fn cost(&self, node: &Node) -> Result<Cost> {
-        let NewForks { parent, checkpoint, .. } = self.asked;
-        let (settings, project, resumed_mib) = if let Some(born) = &self.born {
-            self.check_moment(node).await?;
-            (born.settings.clone(), born.profile.project.clone(), born.saved.memory_mib())
-        } else {
+        let NewForks { parent, checkpoint, extras, .. } = self.asked;
+        let Some(born) = &self.born else {
             self.may_begin.clone()?;
-            let found = node.machine(Target { if_epoch: None, ..parent }).await?;
-            (found.settings, found.project, node.resumed_mib(parent.name, checkpoint).await?)
+            return node.cost_of_fork(parent, checkpoint, extras).await;
         };
-        // Nothing is reserved outside a project.
-        let memory_mib = project.as_ref().map_or(0, |_| settings.memory_mib.max(resumed_mib));
-        Ok(Cost { needs: settings.needs(), project, memory_mib })
+        self.check_moment(node).await?;
+        Ok(Cost::new(born.settings.clone(), born.profile.project.clone(), born.saved.memory_mib()))
     }
 
     /// Fails for good if the parent no longer keeps the set's moment.

@@ -24,6 +24,7 @@ use roost_store::Class;
 use roost_types::{Code, Error, Kind, LogName, Name, Result, Row};
 
 pub(super) use self::packs::{by_commit, kept_packs, union};
+pub(super) use self::quotas::Reserved;
 pub(crate) use self::unknown_makers::project_of_key;
 pub use self::usage::ProjectUsage;
 use super::Node;

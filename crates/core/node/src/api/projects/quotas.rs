@@ -18,8 +18,8 @@ use roost_fence::project::{Project, ProjectLife, Reservation, Stage};
 use roost_fence::record::State;
 use roost_gossip::Query;
 use roost_store::Class;
-use roost_types::tuning::SHORT_PAUSE;
-use roost_types::{Code, Error, Kind, LogName, Name, Result, Row, Value};
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
+use roost_types::{Code, Error, Instant, Kind, LogName, Name, Result, Row, Value};
 use tokio::sync::oneshot;
 
 use super::ledger::{Totals, Want, end_call, ledger_of, settle, with_accounts};
@@ -45,6 +45,25 @@ enum Step {
     Release,
 }
 
+/// Room that a call has reserved ahead of its forks, so that none is refused after its parent has been saved.
+pub(in crate::api) struct Reserved {
+    project: Name,
+    life: Option<ProjectLife>,
+    /// For each fork.
+    memory_mib: u32,
+    /// For its copy of a volume.
+    copy_mib: u32,
+    /// A parent's save may outlast the reservation, so a fork that begins after this reserves for itself.
+    until: Instant,
+}
+
+impl Reserved {
+    fn covers(&self, project: &Name, kind: Kind, mib: u32, now: Instant) -> bool {
+        let most = if kind == Kind::Volume { self.copy_mib } else { self.memory_mib };
+        self.project == *project && mib <= most && now < self.until
+    }
+}
+
 /// What a project's record has shown.
 #[derive(Clone, Copy, Default)]
 struct Seen {
@@ -65,9 +84,12 @@ impl Node {
         work: impl FnOnce(Option<ProjectLife>) -> F,
         is_certain: impl FnOnce(&T) -> bool,
     ) -> Result<T> {
-        let Some(project) = project.filter(|_| self.reserved_mib < mib) else {
-            return work(self.reserved_in).await;
-        };
+        let Some(project) = project.filter(|_| mib > 0) else { return work(None).await };
+        if let Some(reserved) = &self.reserved
+            && reserved.covers(project, kind, mib, self.env().now())
+        {
+            return work(reserved.life).await;
+        }
         let (want, reservation) =
             (Arc::new(Want { kind, names: names.into(), mib }), self.reservation(mib, call));
         let change = |step| self.change_ledger(project, step, want.clone(), reservation);
@@ -83,6 +105,19 @@ impl Node {
         // If this fails, the reservation expires.
         drop(change(step).await);
         outcome
+    }
+
+    /// A handle for work within [`Node::within_quotas`], which has just reserved so much in this `life` of `project`.
+    pub(in crate::api) fn having_reserved(
+        &self,
+        project: Option<&Name>,
+        life: Option<ProjectLife>,
+        (memory_mib, copy_mib): (u32, u32),
+    ) -> Self {
+        let until = self.env().now() + REQUEST_DEADLINE;
+        let reserved =
+            project.cloned().map(|project| Reserved { project, life, memory_mib, copy_mib, until });
+        Self { reserved: reserved.map(Arc::new), ..self.clone() }
     }
 
     /// Refuses a call that would store more for a `project` which has reached its quota of storage.

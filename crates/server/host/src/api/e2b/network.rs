@@ -13,7 +13,7 @@ use super::refuse_any;
 use crate::api::Api;
 use crate::api::egress::{EgressRules, as_json};
 use crate::api::extract::{Input, MachineCall, Reply};
-use crate::secrets::has_handle;
+use crate::secrets::{FirstUses, has_handle};
 
 /// Guests have no IPv6, so this range is all that they could reach.
 const EVERYWHERE: &str = "0.0.0.0/0";
@@ -159,13 +159,15 @@ pub async fn update(
     refuse_any([(network.allow_public_traffic.is_some(), "changing allowPublicTraffic here")])?;
     let access = network.access(None)?;
     super::sandboxes::find(&call.node, call.target()).await?;
-    let egress = api.store_rules_for(&access.rules(), &call).await?;
+    let first_uses = FirstUses::default();
+    let egress = api.store_rules_for(&access.rules(), &call, &first_uses).await?;
     let update = if network.has_only_headers() {
         Update { egress_headers: Some(egress.headers), ..Update::default() }
     } else {
         Update { outbound: Some(access.outbound), egress: Some(egress), ..Update::default() }
     };
-    call.node.update(call.target(), update).await?;
+    let updated = call.node.update(call.target(), update).await;
+    api.bind_after(&call.node, first_uses, updated).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -23,6 +23,7 @@ use crate::api::extract::{IdempotencyKey, Input, MachineCall, ProjectCall, Reply
 use crate::auth::Source;
 use crate::error::error_response_as;
 use crate::ingress::agent::counts_as_running;
+use crate::secrets::FirstUses;
 
 /// The SDKs choose their features by this version of E2B's own agent.
 pub const ENVD_VERSION: &str = "0.6.4";
@@ -126,15 +127,17 @@ impl NewSandbox {
         let what =
             ("sandbox", title.name(), self.memory_mib, self.cpu_count, self.volume()?, &extras);
         let naming = node.naming(None, key, &(what, &access))?.of_build(build);
+        let first_uses = FirstUses::default();
         let make = || async {
-            let egress = api.store_rules(&access.rules(), node, node.project()).await?;
+            let egress =
+                api.store_rules(&access.rules(), node, node.project(), &first_uses).await?;
             let encrypted_environment =
                 api.vault()?.keyring.encrypt_environment(&extras.environment).await?;
             let extras = Extras { egress, encrypted_environment, ..extras.clone() };
             self.make_from(&template, node, &naming, extras, &access).await
         };
-        let made = node.with_image(Some(&template), make);
-        node.or_first_answer(&naming, made.await).await
+        let made = node.with_image(Some(&template), make).await;
+        api.bind_after(node, first_uses, node.or_first_answer(&naming, made).await).await
     }
 
     /// Makes it from the image, or else from the snapshot, that `template` names.
