@@ -18,7 +18,8 @@ Room for the fork and for its copy of a volume is reserved first, and held while
 
 ## Test
 
-`a_fork_that_is_refused_for_a_quota_does_not_take_a_stopped_hosts_machine`
+`a_fork_that_is_refused_for_a_quota_does_not_take_a_stopped_hosts_machine`, and
+`a_fork_whose_copy_of_a_volume_has_no_room_does_not_take_a_stopped_hosts_machine`
 
 ## Cost
 

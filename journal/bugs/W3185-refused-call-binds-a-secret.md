@@ -14,7 +14,7 @@ The domains were written while the rules were checked, ahead of every other chec
 
 ## Fix
 
-Checking rules changes nothing. The domains are written after the call has succeeded, or may have. This holds for creates and updates in both APIs.
+A call holds the secret while it sets its rules. It writes the domains if it has succeeded, or may have, and otherwise lets go. That goes for creates and updates in both APIs.
 
 ## Test
 
@@ -22,4 +22,5 @@ Checking rules changes nothing. The domains are written after the call has succe
 
 ## Cost
 
-If that write fails, the call gets 502 and the secret goes nowhere until it is repeated. Of two calls that race to give a secret different domains, the loser gets 502 and not 422, and has a rule that sends nothing.
+One more write at a secret's first use. Other calls that name it wait for that one, and get 503 for up to 15 s if its host is lost. If the domains cannot be written,
+the call gets 502, and the secret goes nowhere until it is repeated.

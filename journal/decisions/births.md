@@ -35,7 +35,9 @@ count the share instead.
 
 ## A secret's first domains
 
-To bind first and undo after a refusal would let other tokens use the secret in between, and a crash would leave it bound. To bind last fails closed.
+To bind first and undo after a refusal would let other tokens use the secret in between, and a crash would leave it bound. To bind last fails closed, and was tried
+first. But `of_first_rules_that_race_only_those_for_one_domain_are_set` failed: the losers had made machines by then, and got 502. So a call first holds the secret, which no
+answer shows, and others wait for its outcome.
 
 ## What was not done
 

@@ -40,6 +40,9 @@ pub struct Secret<M = Pairs> {
     /// sent nowhere even if an earlier build drops this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub giver: Option<String>,
+    /// The call that is setting its first rules. Others wait to see whether that is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<Hold>,
     /// If it has this, a rule must give it, and the name is not enough.
     pub handle: Option<String>,
     /// Whatever its creator wants to keep with it.
@@ -48,6 +51,15 @@ pub struct Secret<M = Pairs> {
     pub created_unix_ms: u64,
     /// When it was last changed.
     pub updated_unix_ms: u64,
+}
+
+/// One call's turn to give a secret its first domains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Tells it from other calls.
+    pub call: u64,
+    /// When it counts as ended, if its host has not said so by then.
+    pub until_unix_ms: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -208,6 +208,8 @@ pub const FORGET_SECRET_AFTER: Duration = Duration::from_secs(600);
 pub const SECRET_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// It never uses what it read longer ago than this. That outlasts any outage that a host rides out.
 pub const MAX_SECRET_AGE: Duration = Duration::from_secs(90);
+/// For how long a call may hold a secret that awaits its domains. It outlasts the call's deadline.
+pub const SECRET_HOLD_LASTS: Duration = Duration::from_secs(15);
 /// Each guess at a cluster key costs this many rounds of PBKDF2, as it does on the key's fingerprint.
 /// The unit tests start thousands of keyrings, and so do with one round.
 pub const KEY_STRETCH_ROUNDS: std::num::NonZero<u32> =

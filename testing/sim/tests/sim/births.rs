@@ -39,6 +39,21 @@ fn a_fork_that_is_refused_for_a_quota_does_not_take_a_stopped_hosts_machine() {
     });
 }
 
+/// L3183.
+#[test]
+fn a_fork_whose_copy_of_a_volume_has_no_room_does_not_take_a_stopped_hosts_machine() {
+    scenario_times(4, hosts(3), async |world| {
+        let (host, parent, volume) = (&world.hosts()[0], name("m"), name("v"));
+        make_project(host, "alpha", Quotas { stored_mib: Some(15), ..Quotas::default() }).await;
+        ask_as(world, host, "alpha", Ask::CreateVolume.of(&volume)).await.expect("one fits");
+        let settings = Settings { volume: Some(volume), ..Settings::default() };
+        let create = Ask::Create { settings, is_named: true }.of(&parent);
+        ask_as(world, host, "alpha", create).await.expect("it is free");
+        let fork = Call { copy: Some(name("copy")), ..fork("child").of(&parent) };
+        refuse_beside_a_stopped_host(world, &parent, fork).await;
+    });
+}
+
 /// W3184.
 #[test]
 fn a_fork_that_is_refused_does_not_use_up_the_warning_of_a_crash() {

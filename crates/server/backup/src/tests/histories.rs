@@ -117,7 +117,7 @@ async fn an_export_ends_though_both_logs_never_rest_if_only_one_changes_what_is_
         loop {
             fleet.env.sleep(Duration::from_millis(300)).await;
             let side = Some(owner.write().await);
-            let pack = PackId { log: vole(), position: Position::default(), side };
+            let pack = PackId { log: vole(), position: owner.machine.last().next(), side };
             owner.change(|machine| machine.saved.staged = Manifest::naming([pack])).await;
         }
     };

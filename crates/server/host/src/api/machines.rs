@@ -545,50 +545,65 @@ pub async fn update(
         return Err(Code::Forbidden.because(why).into());
     }
     let first_uses = FirstUses::default();
-    let egress = match &new.egress {
-        Some(rules) => Some(need_outbound(
-            api.store_rules_for(rules, &call, &first_uses).await?,
-            new.outbound,
-        )?),
-        None => None,
+    let updating = async {
+        let update = new.into_update(&api, &call, &first_uses).await?;
+        call.node.update(call.target(), update).await
     };
-    let egress_headers = match new.egress_headers {
-        Some(_) if egress.is_some() => {
-            let why = "give either `egress` or `egress_headers`, not both";
-            return Err(Code::Unprocessable.because(why).into());
-        }
-        headers @ Some(_) => {
-            let rules = EgressRules { headers, ..EgressRules::default() };
-            Some(api.store_rules_for(&rules, &call, &first_uses).await?.headers)
-        }
-        None => None,
-    };
-    let environment = match &new.env {
-        Some(plain) => Some(api.vault()?.keyring.encrypt_environment(plain).await?),
-        None => None,
-    };
-    let update = Update {
-        environment,
-        memory_mib: new.memory_mib,
-        disk_mib: new.disk_mib,
-        cpus: new.cpus,
-        idle_timeout_ms: new.idle_timeout_ms,
-        pause: new.pause,
-        public: new.public,
-        public_ports: new.public_ports.map(Ports::from_iter),
-        outbound: new.outbound,
-        labels: new.labels,
-        egress,
-        egress_headers,
-        wake_every_s: new.wake_every_s,
-        sleep_while_waiting: new.sleep_while_waiting,
-        ..Update::default()
-    };
-    let updated = call.node.update(call.target(), update).await;
+    let updated = updating.await;
     let machine = api.bind_after(&call.node, first_uses, updated).await?;
     let egress = api.rules_of(&machine, &call).await?;
     let (epoch, env_names) = (machine.epoch, env_names(&machine));
     Ok(at_epoch(epoch, Json(Machine { egress, env_names, ..api.describe(machine) })))
+}
+
+impl MachineUpdate {
+    /// Checks its rules, and encrypts what is to be stored so.
+    async fn into_update(
+        self,
+        api: &Api,
+        call: &MachineCall,
+        first_uses: &FirstUses,
+    ) -> roost_types::Result<Update> {
+        let egress = match &self.egress {
+            Some(rules) => Some(need_outbound(
+                api.store_rules_for(rules, call, first_uses).await?,
+                self.outbound,
+            )?),
+            None => None,
+        };
+        let egress_headers = match self.egress_headers {
+            Some(_) if egress.is_some() => {
+                let why = "give either `egress` or `egress_headers`, not both";
+                return Err(Code::Unprocessable.because(why));
+            }
+            headers @ Some(_) => {
+                let rules = EgressRules { headers, ..EgressRules::default() };
+                Some(api.store_rules_for(&rules, call, first_uses).await?.headers)
+            }
+            None => None,
+        };
+        let environment = match &self.env {
+            Some(plain) => Some(api.vault()?.keyring.encrypt_environment(plain).await?),
+            None => None,
+        };
+        Ok(Update {
+            environment,
+            memory_mib: self.memory_mib,
+            disk_mib: self.disk_mib,
+            cpus: self.cpus,
+            idle_timeout_ms: self.idle_timeout_ms,
+            pause: self.pause,
+            public: self.public,
+            public_ports: self.public_ports.map(Ports::from_iter),
+            outbound: self.outbound,
+            labels: self.labels,
+            egress,
+            egress_headers,
+            wake_every_s: self.wake_every_s,
+            sleep_while_waiting: self.sleep_while_waiting,
+            ..Update::default()
+        })
+    }
 }
 
 /// Delete a machine

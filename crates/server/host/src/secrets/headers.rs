@@ -15,16 +15,13 @@ use roost_types::egress::{Domain, Egress, Headers};
 use roost_types::{Code, Encrypted, Error, Name, Pairs, Result};
 
 use super::Vault;
+use super::first_uses::{DomainsByKey, FirstUses};
 use super::store::{check_domain, check_giver};
 use super::template::{self, Part};
 use crate::tuning::{MAX_RULE_HEADER_BYTES, MAX_SECRETS_IN_RULES};
 
 /// Headers by domain, as a client writes them.
 pub type PlainHeaders = BTreeMap<String, Pairs>;
-
-/// The secrets that await their domains, by their keys, each with those to which a call's rules send it.
-#[derive(Default)]
-pub struct FirstUses(Mutex<BTreeMap<String, BTreeSet<Domain>>>);
 
 /// These say where a request goes or ends, and are the host's to keep true.
 const FRAMING: [&str; 8] = [
@@ -81,7 +78,7 @@ fn check(plain: &PlainHeaders) -> Result<BTreeMap<Domain, &Pairs>> {
 
 impl Vault {
     /// Checks the headers that the caller of `node` sets on a machine of `project`, and the secrets that they
-    /// name, and encrypts them. It changes no secret, and leaves in `first_uses` what [`Vault::bind_after`] is to.
+    /// name, and encrypts them. Each secret that awaits its domains is held until [`Vault::bind_after`].
     pub async fn encrypt_headers(
         &self,
         node: &Node,
@@ -90,7 +87,7 @@ impl Vault {
         first_uses: &FirstUses,
     ) -> Result<BTreeMap<Domain, Headers>> {
         let checked = check(plain)?;
-        let found = FirstUses::default();
+        let found = Mutex::new(DomainsByKey::new());
         let (mut encrypted, mut trials) = (BTreeMap::<_, Headers>::new(), Vec::new());
         for (domain, headers) in &checked {
             for (name, value) in *headers {
@@ -101,39 +98,15 @@ impl Vault {
                     if secret.giver.is_none() {
                         return check_domain(secret, domain);
                     }
-                    found.0.lock().entry(key.into()).or_default().insert(domain.clone());
+                    found.lock().entry(key.into()).or_default().insert(domain.clone());
                     Ok(())
                 };
                 trials.push(async move { self.fill(project, value, &rule, admit).await });
             }
         }
         try_join_all(trials).await?;
-        *first_uses.0.lock() = found.0.into_inner();
+        self.hold_all(node, first_uses, found.into_inner()).await?;
         Ok(encrypted)
-    }
-
-    /// Gives secrets their first domains, unless the `outcome` of the call that set the rules is a refusal.
-    /// Until then no host sends those secrets anywhere.
-    pub async fn bind_after<T>(
-        &self,
-        node: &Node,
-        first_uses: FirstUses,
-        outcome: Result<T>,
-    ) -> Result<T> {
-        if outcome.as_ref().is_err_and(|error| error.code != Code::Interrupted) {
-            return outcome;
-        }
-        let bind = |(key, domains): (String, BTreeSet<Domain>)| async move {
-            self.bind(node, &key, &Vec::from_iter(domains)).await
-        };
-        let bound = try_join_all(first_uses.0.into_inner().into_iter().map(bind)).await;
-        let unbound = |error: Error| {
-            Code::Interrupted.because(format!(
-                "the machine has its rules, but a secret in them may not have got its domains: {}",
-                error.message
-            ))
-        };
-        outcome.and_then(|done| bound.map(|_| done).map_err(unbound))
     }
 
     /// The headers of `rules` as they were written. Without `shows_values`, only their names are.

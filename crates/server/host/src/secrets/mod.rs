@@ -7,10 +7,12 @@
 //! | `store` | creates, changes and lists secrets |
 //! | `cache` | remembers those that this host's guests use |
 //! | `template`, `headers` | read the headers of a rule, and put them on a request |
+//! | `first_uses` | gives a secret the domains of its first rules |
 //! | `environment` | encrypts a sandbox's variables |
 
 mod cache;
 mod environment;
+mod first_uses;
 mod headers;
 mod keyring;
 mod store;
@@ -22,7 +24,8 @@ use roost_fence::Fence;
 use roost_node::Node;
 
 use self::cache::Cache;
-pub use self::headers::{FirstUses, PlainHeaders};
+pub use self::first_uses::FirstUses;
+pub use self::headers::PlainHeaders;
 pub use self::keyring::Keyring;
 pub use self::store::{Changes, SecretName};
 pub use self::template::{has_handle, placeholder};

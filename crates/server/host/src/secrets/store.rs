@@ -119,6 +119,7 @@ impl Vault {
             id: hex::encode(&id[..8]),
             domains: domains.or(awaits_domains.then(Vec::new)),
             giver: awaits_domains.then(|| caller_of(node)),
+            hold: None,
             value: self.encrypt_value(&key, changes.value.as_deref().unwrap_or_default()).await?,
             version: 1,
             handle: has_handle.then(|| hex::encode(rand::random::<[u8; 16]>())),
@@ -200,21 +201,6 @@ impl Vault {
         }
     }
 
-    /// Gives the secret at `key` the `domains` of its first rules, unless it has got others meanwhile.
-    pub(super) async fn bind(&self, node: &Node, key: &str, domains: &[Domain]) -> Result<()> {
-        let bind = |last: Option<Secret>| {
-            let mut secret =
-                last.ok_or_else(|| Code::Unprocessable.because("a secret has just been deleted"))?;
-            check_giver(node, &secret)?;
-            if secret.giver.take().is_some() {
-                secret.domains = Some(domains.to_vec());
-            }
-            domains.iter().try_for_each(|domain| check_domain(&secret, domain))?;
-            Ok(Some(secret))
-        };
-        self.change_and_announce(node, key, bind).await.map(drop)
-    }
-
     /// A secret, as the bucket has it.
     pub async fn get(&self, node: &Node, name: &SecretName) -> Result<Secret> {
         let key = key_of(node.project(), name.as_str());
@@ -250,7 +236,7 @@ impl Vault {
         in_time(listing).await
     }
 
-    async fn change(
+    pub(super) async fn change(
         &self,
         node: &Node,
         key: &str,
@@ -265,7 +251,7 @@ impl Vault {
     }
 
     /// For a change that takes nothing away from any rule, and so need not wait for a host that is cut off.
-    async fn change_and_announce(
+    pub(super) async fn change_and_announce(
         &self,
         node: &Node,
         key: &str,
