@@ -91,8 +91,13 @@ struct Command {
 impl Commands {
     /// Their output is kept in `room`.
     pub fn new(room: Room) -> Self {
-        let keys = Keys::load(std::path::Path::new(AGENT_AWAKE_LOCK).with_file_name("keys"));
-        Self { known: Mutex::default(), keys: keys.into(), room }
+        Self { known: Mutex::default(), keys: Keys::load().into(), room }
+    }
+
+    /// Drops every key, and every command that has exited.
+    pub fn forget(&self) {
+        self.keys.lock().clear();
+        self.known.lock().retain(|command| !command.exited.is_cancelled());
     }
 
     /// Gives the events of a new command, or of the one that an earlier call with its key has started.
@@ -105,7 +110,7 @@ impl Commands {
         deadline: Option<Instant>,
     ) -> Result<impl Stream<Item = Result<EventMessage, RpcError>> + use<>, RpcError> {
         // Nothing is awaited between this and the start, so calls that race start one command.
-        let first = start.once.and_then(|once| Some((once, self.keys.lock().get(once.key)?)));
+        let first = start.once.and_then(|once| Some((once, self.keys.lock().get(once)?)));
         let Some((once, first)) = first else {
             return self.start(start, user, environment, connection, deadline).map(Either::Left);
         };
@@ -126,8 +131,13 @@ impl Commands {
             return Ok(Either::Right(Either::Left(stream::iter([Ok(EventMessage { event })]))));
         }
         let which = start.tag.map_or(Which::Pid(first.pid), Which::Tag);
-        let attach = Attach { may_skip: true, ..Attach::at(which, 0, start.client) };
-        match self.attach(attach, connection, deadline).await {
+        let attaching = async {
+            // An earlier life's command may have the same tag, and have been kept for longer.
+            self.find(&which, |command| command.pid == first.pid)?;
+            let attach = Attach { may_skip: true, ..Attach::at(which, 0, start.client) };
+            self.attach(attach, connection, deadline).await
+        };
+        match attaching.await {
             Err(error) if error.code == Code::NotFound => {
                 let why = format!(
                     "the command with that Idempotency-Key has run already, as process {}, and its \
