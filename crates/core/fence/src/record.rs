@@ -132,6 +132,9 @@ tagged! {
         ignorable kept_life: Option<Life>,
         /// In a release, the host that is about to claim it. This is a hint, and binds nobody.
         ignorable heir: Option<IncarnationId>,
+        /// In a release, its epoch, if a client had suspended the machine. A wake writes nothing, so no other
+        /// entry can tell.
+        ignorable suspended_in: Option<Epoch>,
     }
 }
 
@@ -228,6 +231,21 @@ tagged! {
         required is_unsynced: bool,
         /// Whether its guest had not parked, so that two runs from it may draw the same random numbers.
         ignorable is_unparked: bool,
+        /// Whether its programs may have written files since its last sync. It too must be resumed before it is
+        /// dropped, but a save that keeps it needs no sync. Builds of format 7 do not set this.
+        ignorable has_cached_files: bool,
+    }
+}
+
+impl Resume {
+    /// Whether the memory may hold the only copy of some files.
+    pub fn owes_a_sync(&self) -> bool {
+        self.is_unsynced || self.has_cached_files
+    }
+
+    /// Has its guest sync only before the memory is dropped, and no longer before a save.
+    pub fn put_sync_off(&mut self) {
+        (self.has_cached_files, self.is_unsynced) = (self.owes_a_sync(), false);
     }
 }
 
@@ -478,6 +496,11 @@ impl Record {
     pub fn unbroken_since(&self) -> Epoch {
         let run = self.machine().and_then(|it| it.unbroken).filter(|(_, last)| *last == self.epoch);
         run.map_or(self.epoch, |(first, _)| first)
+    }
+
+    /// Whether it is the release of a machine that a client had suspended.
+    pub fn is_suspended(&self) -> bool {
+        self.machine().is_some_and(|it| it.suspended_in == Some(self.epoch))
     }
 
     /// The [`Machine::unbroken`] of the next epoch, if that loses nothing.

@@ -30,7 +30,7 @@ impl Item {
         match (log.kind, &mut record.state) {
             (Kind::Machine, State::Machine(machine)) => {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
-                machine.keeps_running = false;
+                (machine.keeps_running, machine.suspended_in) = (false, None);
                 machine.saved = machine.saved.usable();
                 (machine.held, machine.awaited, machine.unseen_since, machine.heir) =
                     Default::default();
