@@ -142,23 +142,7 @@ impl Message {
             let why = format!("machine {name} is in epoch {epoch}");
             return Err(RouteError::Failed(Code::EpochMismatch.because(why)));
         }
-        let checked = match command {
-            Command::Restore { id } | Command::DropCheckpoint { id } => {
-                checkpoint(machine, id).map(drop)
-            }
-            Command::Share { checkpoint } => check_share(machine, checkpoint.as_deref(), name),
-            Command::ShareWithVolume { checkpoint } => check_has_volume(machine, name)
-                .and_then(|()| check_share(machine, checkpoint.as_deref(), name)),
-            Command::Checkpoint { id } if checkpoint(machine, id).is_err() => {
-                check_room_for_checkpoint(machine)
-            }
-            Command::KeepSuperseded { guest, .. } => {
-                super::superseded::check_offer(machine, guest).map(drop)
-            }
-            Command::Update(update) => update.apply(&machine.settings).map(drop),
-            _ => Ok(()),
-        };
-        checked.map_err(RouteError::Failed)
+        check_command(command, name, machine).map_err(RouteError::Failed)
     }
 
     pub fn refuse(self, error: RouteError) {
@@ -166,6 +150,30 @@ impl Message {
             Self::Request { reply, .. } => drop(reply.send(Err(error))),
             Self::Command { reply, .. } => drop(reply.send(Err(error))),
         }
+    }
+}
+
+/// Refuses a `command` that the record of `machine` rules out.
+pub(super) fn check_command(
+    command: &Command,
+    name: &Name,
+    machine: &Machine,
+) -> Result<(), Error> {
+    match command {
+        Command::Restore { id } | Command::DropCheckpoint { id } => {
+            checkpoint(machine, id).map(drop)
+        }
+        Command::Share { checkpoint } => check_share(machine, checkpoint.as_deref(), name),
+        Command::ShareWithVolume { checkpoint } => check_has_volume(machine, name)
+            .and_then(|()| check_share(machine, checkpoint.as_deref(), name)),
+        Command::Checkpoint { id } if checkpoint(machine, id).is_err() => {
+            check_room_for_checkpoint(machine)
+        }
+        Command::KeepSuperseded { guest, .. } => {
+            super::superseded::check_offer(machine, guest).map(drop)
+        }
+        Command::Update(update) => update.apply(&machine.settings).map(drop),
+        _ => Ok(()),
     }
 }
 
