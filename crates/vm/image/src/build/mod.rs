@@ -194,11 +194,6 @@ impl Build {
         if end.shape == end.stored.image.shape {
             return self.begin(end.stored.fork(), None).await;
         }
-        let is_synced = end.stored.image.snapshot.resume.as_ref().is_none_or(|it| !it.is_unsynced);
-        anyhow::ensure!(
-            is_synced,
-            "the machine has not written its files out, so its sizes must stay"
-        );
         self.fork(&end.stored, end.shape, None).await
     }
 }

@@ -124,8 +124,9 @@ impl Build {
         };
         let mut builder = self.begin(first, None).await?;
         builder.store_copy(&snapshot).await?;
-        // Steps build on the root disk alone, and files that were written during the save are not on it.
-        if !self.is_plain() {
+        // Steps and other sizes keep the root disk alone, and files that were written during the save are not on it.
+        let owes_a_sync = snapshot.resume.is_some_and(|it| it.owes_a_sync());
+        if !self.is_plain() || owes_a_sync && self.order.sizes.over(shape) != shape {
             builder.sync_saved_memory().await?;
         }
         builder.finish().await
