@@ -1,6 +1,6 @@
 # H1780. A machine whose reboot a full bucket refuses cannot be deleted
 
-**State:** open
+**State:** fixed
 
 **Found by:** fixing [H1544](H1544-delete-waits-behind-a-refused-flush.md), of which it is the rest.
 
@@ -9,11 +9,11 @@
 A reboot commits the root disk, and the machine's actor does not read its mailbox until that has landed. So the delete never reaches the log writer, which could overtake the commit.
 By reading, the same holds for the recovery of a guest that has crashed, and for a move.
 
-## Why it stays
+## Fix
 
-No fix was built. The actor would have to take a delete while it waits for those commits.
+A delete preempts a move whose upload is slow. While the commit of a reboot, a restore or a recovery is slow, the actor looks for a delete, and carries that out in its place.
+The call that it overtakes gets 502. A delete that names an epoch still waits, and so does an unforced one of a machine with a volume, since the saved memory may owe a sync.
 
-## Known issue
+## Test
 
-While the bucket is full, a machine that is being rebooted, recovered or moved with unsaved pages cannot be deleted. Delete other machines, or make room on the disk.
-`known_bug_a_machine_whose_reboot_a_full_store_refuses_can_be_deleted` shows it.
+`a_machine_whose_reboot_recovery_or_move_a_full_store_refuses_can_be_deleted`. Its first case was the test that was expected to fail.

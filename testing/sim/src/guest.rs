@@ -769,6 +769,10 @@ impl Guest for SimGuest {
         self.io.world.platforms.lock().get(&self.io.address).copied()
     }
 
+    fn software(&self) -> Option<roost_types::Software> {
+        self.io.world.software.lock().clone()
+    }
+
     fn cpu_time(&self) -> Option<Duration> {
         self.io.world.setup.has_linux_guests.then(|| *self.io.processor.used.lock())
     }

@@ -253,6 +253,8 @@ pub struct Shared {
     pub free_handles: Mutex<Option<FreeHandles>>,
     /// What each host runs guests on, by its address. The others' guests can be resumed anywhere.
     pub platforms: Mutex<BTreeMap<SocketAddr, roost_types::Platform>>,
+    /// What every guest says that it runs.
+    pub software: Mutex<Option<roost_types::Software>>,
     pub(crate) equipment: Equipment,
     oracle: Mutex<Oracle>,
     /// Runs clients, faults, and whatever is between hosts.
@@ -328,6 +330,7 @@ impl World {
             memory: Mutex::default(),
             free_handles: Mutex::default(),
             platforms: Mutex::default(),
+            software: Mutex::default(),
             oracle: Mutex::new(oracle),
             hosts: Mutex::default(),
         }));

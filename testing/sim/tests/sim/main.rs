@@ -1,5 +1,6 @@
 //! Scripted scenarios under the simulator's checks, and tests of the simulator itself.
 
+mod accepted_changes;
 mod backlogs;
 mod breakages;
 mod busy_fleet;
@@ -47,6 +48,7 @@ mod regressions;
 mod relaying;
 mod resigning;
 mod restarts;
+mod run_ends;
 mod saves;
 mod schedules;
 mod script;

@@ -83,19 +83,29 @@ fn a_delete_that_races_a_commit_in_doubt_ends_the_machine_whichever_lands_first(
 
 /// H1780.
 #[test]
-#[should_panic(expected = "the delete waits behind the reboot")]
-fn known_bug_a_machine_whose_reboot_a_full_store_refuses_can_be_deleted() {
-    scenario_times(1, hosts(1), async |world| {
-        let machine = &name("m");
-        for ask in [create(0), Ask::Request(Work::Disk)] {
-            world.call(ask.of(machine)).await.expect("all is well");
-        }
-        *world.is_store_full.lock() = true;
-        let _trouble = world.break_bucket(bucket(None, Symptom::Slow(1)));
-        let delete = async {
-            world.pass_ms(3000).await;
-            world.call(Ask::Delete.of(machine)).await.expect("the delete waits behind the reboot");
-        };
-        drop(join(world.call(Ask::Reboot.of(machine)), delete).await);
-    });
+fn a_machine_whose_reboot_recovery_or_move_a_full_store_refuses_can_be_deleted() {
+    for way in ["reboot", "crash", "move"] {
+        scenario_times(3, hosts(2), async |world| {
+            let machine = &name("m");
+            for ask in [create(0), Ask::Request(Work::NewBulk)] {
+                world.call(ask.of(machine)).await.expect("all is well");
+            }
+            *world.is_store_full.lock() = true;
+            let _trouble = world.break_bucket(bucket(None, Symptom::Slow(1)));
+            let end = async {
+                match way {
+                    "reboot" => assert!(world.call(Ask::Reboot.of(machine)).await.is_err()),
+                    "crash" => world.guests()[0].crash(),
+                    _ => world.drain(&owner_and_others(world, machine).0, true).await,
+                }
+            };
+            let delete = async {
+                world.pass_ms(5000).await;
+                world.call(Ask::Delete.of(machine)).await.expect(way);
+            };
+            join(end, delete).await;
+            *world.is_store_full.lock() = false;
+            demand_collected(world, machine).await;
+        });
+    }
 }

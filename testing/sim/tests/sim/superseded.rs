@@ -2,6 +2,7 @@
 //! has all that the guest had, and that no restore undoes what anybody has seen.
 
 mod hard_cases;
+mod taken_back;
 
 use std::slice::from_ref;
 use std::sync::Arc;

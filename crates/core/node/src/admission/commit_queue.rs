@@ -19,8 +19,8 @@ use roost_types::{Env, Instant};
 use tokio::sync::Notify;
 
 use crate::tuning::admission::{
-    BEHIND_AFTER, BEHIND_SLEEPS, MAX_DEFERRED_BYTES, MAX_HOST_BYTES, MAX_MACHINE_BYTES,
-    MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
+    BEHIND_AFTER, BEHIND_SLEEPS, MAX_COMMITS_BEFORE_MOVE, MAX_DEFERRED_BYTES, MAX_HOST_BYTES,
+    MAX_MACHINE_BYTES, MAX_MACHINE_COMMITS, MAX_MACHINE_SLEEPS, YIELD_TO_WAKES_FOR,
 };
 
 /// The waiting commits of all this host's machines. Clones share the counts.
@@ -183,6 +183,11 @@ impl CommitQueue {
     /// Whether so many commits are waiting that ordinary commands must be refused.
     pub fn is_full(&self) -> bool {
         self.machine.lock().commits >= MAX_MACHINE_COMMITS
+    }
+
+    /// Whether so many are waiting that a move should not stop its guest yet.
+    pub fn is_long(&self) -> bool {
+        self.machine.lock().commits > MAX_COMMITS_BEFORE_MOVE
     }
 
     /// Whether a commit is waiting that saves pages, and that cannot be deferred.

@@ -213,7 +213,7 @@ impl Node {
         Ok(self.describe(local, &row).map(|info| {
             let state = if is_orphaned { MachineState::Orphaned } else { MachineState::Unknown };
             let (life, profile) = stored.unzip();
-            let was_suspended = info.was_suspended.filter(|_| is_orphaned || has_answered);
+            let was_suspended = (is_orphaned || has_answered).then(|| record.is_suspended());
             let keeps_running = record.machine().is_some_and(|it| it.keeps_running);
             let went_back = record.machine().and_then(|it| it.went_back);
             let labels = profile.as_ref().map(|it| it.labels.clone());

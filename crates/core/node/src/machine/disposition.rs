@@ -124,6 +124,10 @@ pub(super) fn disposition(phase: &Phase, command: Option<&Command>, facts: Facts
             when(facts.is_step_slow && !facts.is_unclaimed, RunBeside)
         }
         Phase::Saving(..) => preempt_if(kind == Kill),
+        // A full bucket takes a tombstone, and never that upload.
+        Phase::Ending(End::Release, _) if matches!(command, Some(Command::Delete)) => {
+            preempt_if(facts.is_step_slow)
+        }
         Phase::Ending(End::Release, _) => when(kind == Timeout && !facts.is_unclaimed, RunBeside),
         Phase::Ending(end, step) => {
             let is_repeat = || command.and_then(End::of).as_ref() == Some(end);

@@ -48,6 +48,7 @@ pub mod set_aside;
 mod shares;
 mod shortage;
 mod status;
+mod stopped_guest;
 pub mod superseded;
 mod suspension;
 mod table;

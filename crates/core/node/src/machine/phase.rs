@@ -160,6 +160,7 @@ impl Phase {
             (Unowned, Asleep | Starting(_, StartStep::Claimed)) | (Asleep, Unowned) => true,
             (Ended(Next::Epoch), Asleep) | (Ended(Next::Nothing), Unowned) => true,
             (Ended(_), Ended(Next::Nothing)) => true,
+            (Ended(Next::Epoch), Ended(Next::Tombstone { .. })) => true,
             (Unowned | Ended(_), _) => false,
             // A guest may crash, and the machine may be lost, in any other phase.
             (_, Ended(Next::Epoch | Next::Nothing)) => true,

@@ -58,6 +58,6 @@ fn leaves_unchanged(command: &Command) -> bool {
 pub(super) fn seal(machine: &mut Machine) {
     machine.keeps_running = false;
     if let Some(resume) = &mut machine.saved.resume {
-        resume.is_unsynced = false;
+        resume.put_sync_off();
     }
 }

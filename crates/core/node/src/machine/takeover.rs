@@ -178,6 +178,8 @@ impl ActorContext {
                 let position = machine.birth.position;
                 machines.fence.sweep_later(Intent { log: log.name().clone(), position });
             }
+            let suspended_in = last.is_suspended().then_some(writer.last().epoch);
+            self.status.update(|it| it.suspended_in = suspended_in);
             self.tell_of_takeover(machine, writer.last(), may_have_lost);
         }
         let is_rescued =
@@ -239,6 +241,7 @@ impl ActorContext {
             held: Vec::new(),
             unseen_since: None,
             heir: None,
+            suspended_in: None,
             unbroken: last.unbroken_into_next().filter(|_| !may_have_lost),
             ..machine.clone()
         });

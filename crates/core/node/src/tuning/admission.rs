@@ -127,6 +127,8 @@ pub const MAX_MACHINE_BYTES: usize = COMMIT_AT_PAGES * PAGE_BYTES;
 pub const MAX_HOST_BYTES: usize = 16 * MAX_MACHINE_BYTES;
 /// Ordinary commands are refused while a machine has this many commits waiting.
 pub const MAX_MACHINE_COMMITS: usize = 1024;
+/// While more than this many are waiting, a move lets its guest run on until they have landed.
+pub const MAX_COMMITS_BEFORE_MOVE: usize = 8;
 /// An idle guest is left running while its machine has this many sleeps waiting.
 pub const MAX_MACHINE_SLEEPS: usize = 2;
 /// Further sleeps are deferred while this many have been uploading for [`BEHIND_AFTER`]. A few

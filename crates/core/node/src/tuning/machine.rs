@@ -139,6 +139,8 @@ pub const TIME_TO_EXTEND_AFTER_LONG_OUTAGE: Duration = Duration::from_secs(30);
 pub const KILL_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often an owner looks at a sync's progress.
 pub const SYNC_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A delete waits this long for the commit of a reboot, a restore or a recovery, whose caller then gets no outcome.
+pub const DELETE_OVERTAKES_AFTER: Duration = Duration::from_secs(2);
 /// For how many of the calls that are sent again an owner remembers that their sync is done.
 pub const MAX_SYNCED_CALLS: usize = 32;
 

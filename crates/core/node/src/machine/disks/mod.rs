@@ -167,12 +167,11 @@ impl Spaces {
         self.all().for_each(Space::rest);
     }
 
-    /// Commits what an ended guest wrote to the volume, so that the next guest reads only what is
-    /// durable. If that fails, the volume is claimed afresh.
-    pub async fn settle_volume(&self) {
-        if let Some(volume) = &self.volume {
-            let _ = volume.until_durable(self.volume_writes()).await;
-        }
+    /// Commits every write that the volume has taken. A guest's own sync does not, since Linux sends no flush
+    /// for a raw device, or for a filesystem without barriers.
+    pub async fn settle_volume(&self) -> Result<(), DiskError> {
+        let Some(volume) = &self.volume else { return Ok(()) };
+        volume.until_durable(volume.writes()).await
     }
 
     /// A number that rises with every write to the root disk or the volume.

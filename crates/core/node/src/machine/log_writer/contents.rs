@@ -4,12 +4,12 @@ use std::sync::{Arc, OnceLock};
 
 use roost_chunks::{Frozen, Manifest, Space};
 use roost_driver::DiskError;
-use roost_fence::record::{Resume, Snapshot};
-use roost_types::{Platform, Software};
+use roost_fence::record::Snapshot;
 
 use crate::calls::Superseded;
 use crate::machine::disks::{DiskPages, FrozenDisk, Spaces, Volume};
 use crate::machine::recovery_point::CaptureDate;
+use crate::machine::stopped_guest::StoppedGuest;
 
 /// The pages of a superseded guest that have been read and not committed.
 pub struct Arrived {
@@ -40,9 +40,7 @@ pub struct Capture {
     pub(super) memory: Frozen,
     devices: Frozen,
     pub(super) disk: FrozenDisk,
-    pub resume: Resume,
-    platform: Option<Platform>,
-    software: Option<Box<Software>>,
+    pub guest: StoppedGuest,
     pub(super) spaces: Spaces,
     pub(super) date: CaptureDate,
     pub(super) moment: Arc<Moment>,
@@ -64,23 +62,16 @@ pub struct Capture {
 }
 
 impl Capture {
-    pub fn new(
-        spaces: &Spaces,
-        date: CaptureDate,
-        resume: Resume,
-        platform: Option<Platform>,
-        software: Option<Software>,
-        is_first: bool,
-    ) -> Box<Self> {
+    /// Ends the run of a `guest` that has stopped, and has written all that it has to `spaces`.
+    pub fn new(spaces: &Spaces, guest: StoppedGuest, is_first: bool) -> Box<Self> {
+        let date = spaces.disk.recovery.capture(!guest.resume.has_cached_files);
         let (memory, devices) = (spaces.memory.freeze(), spaces.devices.freeze());
         let disk = spaces.disk.freeze();
         Box::new(Self {
             memory,
             devices,
             disk,
-            resume,
-            platform,
-            software: software.map(Box::new),
+            guest,
             spaces: spaces.clone(),
             date,
             moment: Arc::default(),
@@ -107,9 +98,7 @@ impl Capture {
 
     /// All that it holds, once its memory and devices are in `saved` and its root disk in `disk`.
     pub(super) fn snapshot(&self, saved: &Snapshot, disk: Manifest) -> Snapshot {
-        let (resume, platform) = (Some(self.resume.clone()), self.platform);
-        let (software, staged) = (self.software.clone(), Manifest::default());
-        Snapshot { disk, resume, platform, software, staged, ..saved.clone() }
+        self.guest.snapshot([saved.memory.clone(), saved.devices.clone(), disk])
     }
 }
 
@@ -170,7 +159,7 @@ impl Contents {
     pub(super) fn awaited_volume(&self) -> Result<Option<(Arc<Volume>, u64)>, DiskError> {
         let Self::All(capture) = self else { return Ok(None) };
         let Some(volume) = &capture.spaces.volume else { return Ok(None) };
-        let writes = capture.resume.volume_writes;
+        let writes = capture.guest.resume.volume_writes;
         let durable = futures::FutureExt::now_or_never(volume.until_durable(writes));
         Ok(durable.transpose()?.is_none().then(|| (volume.clone(), writes)))
     }

@@ -27,7 +27,11 @@ pub enum Edit {
     },
     ForkCleanup(ForkCleanup),
     Timeout(Option<u64>),
-    Update(Arc<Updating>),
+    Update {
+        update: Arc<Update>,
+        /// The memory of the guest that the machine has meanwhile, or 0.
+        guest_mib: u32,
+    },
     Service(Option<String>),
     /// Have the next owner wake the machine, should this host crash.
     KeepRunning {
@@ -65,16 +69,9 @@ pub enum Edit {
     Release {
         unseen_since: Option<Epoch>,
         heir: Option<roost_types::IncarnationId>,
+        is_suspended: bool,
     },
     Delete,
-}
-
-/// A change of settings on its way to the log.
-#[derive(Debug)]
-pub struct Updating {
-    pub update: Box<Update>,
-    /// The memory of the guest that the machine has meanwhile, or 0.
-    pub guest_mib: u32,
 }
 
 impl Edit {
@@ -83,12 +80,26 @@ impl Edit {
     pub(super) fn larger_guest_mib(&self, before: &Machine, after: &Machine) -> u32 {
         let is_captured = after.saved.resume.is_some() && after.saved.resume != before.saved.resume;
         let mib = match self {
-            Self::Update(updating) => updating.guest_mib,
+            Self::Update { guest_mib, .. } => *guest_mib,
             _ if self.ends_run() || is_captured => 0,
             _ => before.larger_guest_mib.max(before.saved.memory_mib()),
         };
         let is_told = mib <= after.settings.memory_mib.max(after.saved.memory_mib());
         if is_told || after.profile.project.is_none() { 0 } else { mib }
+    }
+
+    /// Whether it only changes what a client has set, so that it can share an entry with others of its kind.
+    pub(super) fn is_setting(&self) -> bool {
+        matches!(self, Self::Update { .. } | Self::Service(_) | Self::Timeout(_))
+    }
+
+    /// Which of two such edits stands for the entry that has both. An update asks the most of it, and a timeout
+    /// the least.
+    pub(super) fn or_later<'a>(&'a self, later: &'a Self) -> &'a Self {
+        match (self, later) {
+            (Self::Update { .. }, Self::Service(_)) | (_, Self::Timeout(_)) => self,
+            _ => later,
+        }
     }
 
     pub(super) fn begins_epoch(&self) -> bool {
@@ -98,15 +109,17 @@ impl Edit {
     /// What the machine's project is told once it is durable. A repeat changes nothing, though its entry
     /// may save pages.
     pub(super) fn event(&self, before: &Machine, after: &Machine) -> Option<EventKind> {
-        let is_updated = || before.settings != after.settings || before.profile != after.profile;
+        // A service that is declared again is only counted.
+        let is_updated = || {
+            let service_counts = before.profile.service_counts;
+            before.settings != after.settings
+                || *before.profile != Profile { service_counts, ..(*after.profile).clone() }
+        };
         match self {
             Self::Checkpoint(id) if checkpoint(before, id).is_err() => {
                 Some(EventKind::Checkpointed)
             }
-            Self::Service(command) if *command != before.profile.service => {
-                Some(EventKind::Updated)
-            }
-            Self::Timeout(_) | Self::Update(_) if is_updated() => Some(EventKind::Updated),
+            _ if self.is_setting() && is_updated() => Some(EventKind::Updated),
             Self::KeepSuperseded => Some(EventKind::SetAside),
             Self::RollBack(Some(_)) | Self::TakeBack { .. } => Some(EventKind::Restored),
             Self::RollBack(None) | Self::SetMemoryAside => Some(EventKind::WentBack),
@@ -174,7 +187,7 @@ impl Edit {
                 profile.service_counts.count(profile.service.as_deref(), command.as_deref());
                 profile.service.clone_from(command);
             }
-            Self::Update(updating) => apply_update(&updating.update, machine, now_unix_ms)?,
+            Self::Update { update, .. } => apply_update(update, machine, now_unix_ms)?,
             Self::KeepRunning { drops_timeout } => keep_running(machine, *drops_timeout),
             Self::BeginSchedule => {
                 schedule::set(machine, machine.profile.wake_every_s, now_unix_ms)
@@ -222,11 +235,11 @@ impl Edit {
     ) -> Result<Detail, Error> {
         let (log, position) = (writer.log().name(), writer.last().next());
         let (mut snapshot, share) = share_for(machine, moment, id, copied_writes, log, position)?;
-        // Its disk has all that was written before it was asked for. So a fork owes no sync, and
-        // is not woken for one when it is forked in its turn. But one that has a volume may drop its
-        // memory by a write, after it has shown a client the files in that.
+        // Its disk has all that was written before it was asked for. So a fork is not woken to sync when
+        // it is forked in its turn. But one that has a volume may drop its memory by a write, after it has
+        // shown a client the files in that.
         if let Some(resume) = snapshot.resume.as_mut().filter(|_| copied_writes.is_none()) {
-            resume.is_unsynced = false;
+            resume.put_sync_off();
         }
         let origin = shares::open(&mut machine.shares, share, machine.birth, writer);
         let forked = Forked { snapshot, origin, parent_epoch: writer.last().epoch };
@@ -249,7 +262,11 @@ fn profile_for(machine: &Machine, id: Option<&str>) -> Result<Arc<Profile>, Erro
     Ok(profile)
 }
 
-fn apply_update(update: &Update, machine: &mut Machine, now_unix_ms: u64) -> Result<(), Error> {
+pub(super) fn apply_update(
+    update: &Update,
+    machine: &mut Machine,
+    now_unix_ms: u64,
+) -> Result<(), Error> {
     let new = update.apply(&machine.settings)?;
     if new != machine.settings {
         let old = std::mem::replace(&mut machine.settings, new);

@@ -116,11 +116,19 @@ impl WriterTask {
         let moment = captured.as_ref().or(job.moment.as_ref().and_then(|it| Some(&it.get()?.0)));
         let moment = moment.unwrap_or(&entry.machine.saved).clone();
         let now_unix_ms = self.services.host.parts.bucket.unix_time_ms();
-        let detail = job.edit.apply(&mut entry.machine, &moment, &self.writer, now_unix_ms);
-        if let Some(wake) = job.later_wake.get() {
-            super::keep_running(&mut entry.machine, wake.drops_timeout);
+        let mut apply = |job: &Job| {
+            let detail = job.edit.apply(&mut entry.machine, &moment, &self.writer, now_unix_ms);
+            if let Some(wake) = job.later_wake.get() {
+                super::keep_running(&mut entry.machine, wake.drops_timeout);
+            }
+            detail
+        };
+        let detail = apply(job);
+        let mut edit = if detail.is_ok() { &job.edit } else { &Edit::None };
+        for later in &job.merged {
+            apply(later).expect("only changes that can be made are merged");
+            edit = edit.or_later(&later.edit);
         }
-        let edit = if detail.is_ok() { &job.edit } else { &Edit::None };
         self.append(entry, edit, job.contents.label()).await?;
         job.contents.mark_durable(self.machine().saved.resume.is_some());
         if let (Some(snapshot), Contents::All(capture)) = (captured, &job.contents) {
@@ -289,7 +297,7 @@ impl WriterTask {
                 self.services.host.events.record(kind, &self.name, last);
             }
             self.publish(last, is_new_epoch);
-            if matches!(edit, Edit::Service(_) | Edit::Update(_)) {
+            if matches!(edit, Edit::Service(_) | Edit::Update { .. }) {
                 self.status.updated.notify_one();
             }
             metrics::counter!("roost_commits_total", "of" => label).increment(1);

@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 
 use roost_fence::log::PackedWriter;
 use roost_fence::wakes::Wake;
-use roost_types::{Instant, PAGE_BYTES};
+use roost_types::{Instant, PAGE_BYTES, Settings};
 use tokio::sync::{mpsc, oneshot};
 
+use super::backlog::Change;
 use super::contents::Moment;
 use super::{Contents, Edit, Reply};
 use crate::admission::{CommitQueue, QueuedCommit, UploadPermit};
@@ -31,8 +32,10 @@ pub(super) struct Job {
     pub queued_at: Instant,
     /// The last capture before it, if it is to keep that and the saved state may not have it.
     pub moment: Option<Arc<Moment>>,
-    /// The id of the checkpoint that this job drops, if it drops one.
-    pub dropped: Option<Arc<str>>,
+    /// Keeps its edit in the backlog.
+    pub change: Option<Arc<Change>>,
+    /// The later changes of settings that share its entry, and so its outcome.
+    pub merged: Vec<Job>,
 }
 
 /// What the actor sends to the log writer.
@@ -165,6 +168,28 @@ impl Jobs {
         None
     }
 
+    /// Changes of settings that are waiting in a row share the entry of `job`, which is the first of them. They
+    /// could otherwise come faster than the bucket takes entries. One that `is_cancelled`, or that cannot be
+    /// made to these `settings`, ends the row.
+    pub fn merge_settings(
+        &mut self,
+        job: &mut Job,
+        mut settings: Settings,
+        is_cancelled: impl Fn(&Job) -> bool,
+    ) {
+        let mut can_be_made = |job: &Job| match &job.edit {
+            _ if !job.edit.is_setting() || is_cancelled(job) => false,
+            Edit::Update { update, .. } => {
+                update.apply(&settings).map(|new| settings = new).is_ok()
+            }
+            _ => true,
+        };
+        if can_be_made(job) {
+            let count = self.iter().take_while(|later| can_be_made(later)).count();
+            job.merged.extend(self.waiting.drain(..count).map(|later| *later));
+        }
+    }
+
     /// Forks of the present that are waiting in a row all take the last one's moment, which came
     /// after each was asked for, so that they cost one entry between them.
     fn merge_forks(&mut self, job: &mut Job) {
@@ -201,8 +226,14 @@ impl Job {
             is_cancelled: Arc::default(),
             later_wake: Arc::default(),
             moment: None,
-            dropped: None,
+            change: None,
+            merged: Vec::new(),
         })
+    }
+
+    /// Ends it, and returns whom to answer. It is no longer counted by the time that they hear.
+    pub fn into_replies(self) -> Vec<Reply<Report>> {
+        self.reply.into_iter().chain(self.merged.into_iter().filter_map(|it| it.reply)).collect()
     }
 
     /// Whether a caller is waiting for it. Only a host waits for a superseded guest, and that is in no hurry.

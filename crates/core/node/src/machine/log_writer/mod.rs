@@ -2,6 +2,7 @@
 //!
 //! It is apart from the actor so that a machine can be woken while its last sleep is uploading.
 
+mod backlog;
 mod contents;
 mod edit;
 mod entry;
@@ -26,11 +27,11 @@ use roost_types::{Code, Env, Error, EventKind, Name, Position, Task};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use self::backlog::Backlog;
 use self::contents::Moment;
 pub use self::contents::{Arrived, Capture, Contents};
 pub use self::edit::{
-    Edit, Updating, check_room_for_checkpoint, check_share, checkpoint, checkpoints_of,
-    keep_running,
+    Edit, check_room_for_checkpoint, check_share, checkpoint, checkpoints_of, keep_running,
 };
 use self::jobs::{Job, Jobs, Order};
 use super::disks::{CommitError, RootDisk};
@@ -72,13 +73,10 @@ pub enum WriterFailure {
 /// The actor's end of the log writer.
 pub struct LogWriter {
     pub tenure: Tenure,
+    pub backlog: Backlog,
     env: Env,
     orders: mpsc::UnboundedSender<Order>,
     queue: CommitQueue,
-    /// The ids of the checkpoints that jobs not yet done will drop. Each job keeps its own alive.
-    drops: Mutex<Vec<Weak<str>>>,
-    /// The same for changes of settings.
-    updates: Mutex<Vec<Weak<Updating>>>,
     /// The last capture that was queued, while any job has it.
     last_moment: Mutex<Weak<Moment>>,
     wake_order: Arc<Mutex<WakeOrder>>,
@@ -148,8 +146,7 @@ impl LogWriter {
             env: services.env.clone(),
             orders,
             queue: commits,
-            updates: Mutex::default(),
-            drops: Mutex::default(),
+            backlog: Backlog::default(),
             last_moment: Mutex::default(),
             wake_order,
             next_wake: Arc::default(),
@@ -203,17 +200,6 @@ impl LogWriter {
         Submitter { env: self.env.clone(), orders: self.orders.clone(), queue: self.queue.clone() }
     }
 
-    /// Whether some job that is not done yet will set the machine's memory to less than `mib`.
-    pub fn is_lowering_memory(&self, mib: u32) -> bool {
-        let updates = self.updates.lock();
-        updates.iter().filter_map(|it| it.upgrade()?.update.memory_mib).any(|new| new < mib)
-    }
-
-    /// Whether some job that is not done yet will drop the checkpoint `id`.
-    pub fn is_dropping(&self, id: &str) -> bool {
-        self.drops.lock().iter().filter_map(Weak::upgrade).any(|dropped| *dropped == *id)
-    }
-
     /// Queues an entry. One that would change nothing is not written, but is still answered only
     /// after all earlier ones.
     pub fn submit(&self, contents: Contents, edit: Edit, reply: Option<Reply<Report>>) {
@@ -239,16 +225,7 @@ impl LogWriter {
             _ if job.keeps_its_moment() => job.moment = self.last_moment.lock().upgrade(),
             _ => {}
         }
-        if let Edit::DropCheckpoint(id) = &job.edit {
-            let mut drops = self.drops.lock();
-            drops.retain(|id| id.strong_count() > 0);
-            drops.push(Arc::downgrade(job.dropped.insert(Arc::from(id.as_str()))));
-        }
-        if let Edit::Update(updating) = &job.edit {
-            let mut updates = self.updates.lock();
-            updates.retain(|it| it.strong_count() > 0);
-            updates.push(Arc::downgrade(updating));
-        }
+        job.change = self.backlog.push(&job.edit);
         // If the log writer has stopped, dropping the reply says so.
         drop(self.orders.send(Order::Commit(job)));
     }
@@ -327,20 +304,27 @@ impl WriterTask {
                 continue;
             }
             let mut job = self.jobs.next(&self.services, &self.status.commits).await;
-            if matches!(job.edit, Edit::Release { .. } | Edit::Delete) && !self.is_cancelled(&job) {
+            let resigns = match job.edit {
+                // The next owner would take the saved state for all that the machine had.
+                Edit::Release { .. } => !self.must_roll_back,
+                _ => matches!(job.edit, Edit::Delete),
+            };
+            if resigns && !self.is_cancelled(&job) {
                 let resigned = Box::pin(self.resign(&job.edit)).await;
                 return job.reply.take().into_iter().for_each(|it| drop(it.send(resigned.clone())));
             }
+            if job.edit.is_setting() {
+                let (settings, abandoning) = (self.machine().settings.clone(), &self.abandoning);
+                self.jobs.merge_settings(&mut job, settings, |it| is_cancelled(it, abandoning));
+            }
             let outcome = Box::pin(self.carry_out(&job)).await;
             let is_fenced = matches!(outcome, Err(RouteError::Unanswered));
-            // The job stops being counted before its caller hears of it.
-            let reply = job.reply.take();
-            drop(job);
+            let replies = job.into_replies();
             self.status.announce(&self.name, &self.services.host.events);
-            if let Some(reply) = reply {
+            for reply in replies {
                 let report =
                     |detail| self.status.get().report(&self.name, self.writer.last(), detail);
-                drop(reply.send(outcome.map(report)));
+                drop(reply.send(outcome.clone().map(report)));
             }
             if is_fenced {
                 return;
@@ -394,10 +378,8 @@ impl WriterTask {
         }
     }
 
-    /// A new timeout builds on no pages, and the old one could kill the rebooted machine.
     fn is_cancelled(&self, job: &Job) -> bool {
-        let is_spared = matches!(job.edit, Edit::Timeout(_)) && !self.abandoning.is_cancelled();
-        job.is_cancelled.load(SeqCst) && !is_spared
+        is_cancelled(job, &self.abandoning)
     }
 
     fn take_orders(&mut self) {
@@ -426,12 +408,13 @@ impl WriterTask {
         let last = self.status.update(|it| it.record.take());
         self.tenure.end();
         let resigned = match *edit {
-            Edit::Release { unseen_since, heir } => {
+            Edit::Release { unseen_since, heir, is_suspended } => {
                 let released = Machine {
                     owner: None,
                     held: Vec::new(),
                     unseen_since,
                     heir,
+                    suspended_in: is_suspended.then_some(self.writer.last().epoch),
                     ..self.machine().clone()
                 };
                 self.writer.resign(State::Machine(released.into()), Class::Waiting).await
@@ -453,6 +436,10 @@ impl WriterTask {
     fn publish(&self, record: &Record, is_new_epoch: bool) {
         let shown = Arc::new(record.clone());
         self.status.update(|it| {
+            // A suspend holds for as long as nothing is lost, and so through a second claim.
+            if it.suspended_in.is_some_and(|epoch| epoch >= record.unbroken_since()) {
+                it.suspended_in = Some(record.epoch);
+            }
             it.record = Some(shown);
             it.is_epoch_ending &= !is_new_epoch;
         });
@@ -467,6 +454,13 @@ impl WriterTask {
                 .publish(record.row(&roost_types::LogName::machine(&self.name)));
         }
     }
+}
+
+/// A new timeout builds on no pages, and the old one could kill the rebooted machine. So it is spared, unless
+/// the writer is `abandoning` everything.
+fn is_cancelled(job: &Job, abandoning: &CancellationToken) -> bool {
+    let is_spared = matches!(job.edit, Edit::Timeout(_)) && !abandoning.is_cancelled();
+    job.is_cancelled.load(SeqCst) && !is_spared
 }
 
 /// The answer to a call that a command of higher priority has preempted. The router tries the call

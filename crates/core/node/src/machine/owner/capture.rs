@@ -9,7 +9,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use roost_driver::GuestError;
-use roost_fence::record::Resume;
 use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, Env, Instant};
 use tokio::sync::OwnedMutexGuard;
@@ -21,6 +20,7 @@ use crate::calls::{Command, Report, RouteError};
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::{Capture, Contents, Edit, Reply};
 use crate::machine::phase::{Phase, SaveFor, SaveStep};
+use crate::machine::stopped_guest::StoppedGuest;
 use crate::tuning::machine::{CONTINUE_PROCESS_AFTER, IDLE_PAUSE_TIMEOUT, SNAPSHOT_GRACE};
 use crate::tuning::routing::NETWORK_DELAY;
 
@@ -106,13 +106,12 @@ impl Owner<'_> {
         save.gate.close(NETWORK_DELAY).await;
         (capture.is_sleep, capture.drops_timeout) = (true, save.purpose == SaveFor::Pause);
         capture.is_asked_for = save.purpose.is_clients_suspend();
-        capture.resume.is_unsynced = save.is_hung;
         capture.kept_alarms_unix_ms = self.kept_alarms_unix_ms();
         capture.drops_timeout |= capture.keeps_running && self.timer.is_unset();
         self.wake_at = capture.keeps_running.then(|| self.env.now());
         self.history.note_sleep(self.env.now());
-        let is_frozen = is_kept && self.freeze(&save.gate, &capture.resume).await;
-        let resume = capture.resume.clone();
+        let resume = capture.guest.resume.clone();
+        let is_frozen = is_kept && self.freeze(&save.gate, &resume).await;
         // The phase changes only after this, so the machine never seems asleep before it is saved.
         self.log_writer.submit(Contents::All(capture), Edit::None, None);
         if !is_frozen {
@@ -229,6 +228,7 @@ impl Owner<'_> {
 
     /// The edit by which `command` keeps this moment, in which no guest runs, and whom to answer.
     fn keep_moment(&self, command: Command, reply: Reply<Report>) -> (Edit, Reply<Report>) {
+        self.show();
         match command {
             Command::Checkpoint { id } => (Edit::Checkpoint(id), reply),
             Command::Share { .. } => (Edit::Share(None), reply),
@@ -237,13 +237,9 @@ impl Owner<'_> {
         }
     }
 
-    /// Resumes a guest that has been captured. That capture owes a sync, unless the guest's cache was empty,
-    /// or it has had no request since one began.
-    pub(super) fn run_on(&self, save: &Save, (mut capture, pause): Captured) -> Contents {
-        let Save { gate, sync_began, .. } = save;
-        capture.resume.is_unsynced =
-            gate.guest.was_saved_with_cached_files() && gate.was_used_since(*sync_began);
-        self.resume(gate, pause);
+    /// Resumes a guest that has been captured.
+    pub(super) fn run_on(&self, save: &Save, (capture, pause): Captured) -> Contents {
+        self.resume(&save.gate, pause);
         Contents::All(capture)
     }
 
@@ -281,31 +277,27 @@ impl Owner<'_> {
         pause: Pause,
     ) -> Result<Captured, Uncaptured> {
         let phase = Phase::Saving(save.purpose, SaveStep::Capturing);
-        let devices = async {
+        let stopping = async {
             self.await_volume(save).await?;
-            let (devices, is_parked) = self.step(phase, self.pause_and_copy(save)).await??;
+            let taken = self.step(phase, self.pause_and_copy(save)).await??;
             if save.purpose == SaveFor::Idleness && self.has_waiting_request() {
                 return Err(Uncaptured::Unwanted);
             }
-            save.is_hung |= !is_parked;
             let too_large = || self.not_saved("its device state is too large").into();
-            self.spaces.store_devices(devices).map(|it| (it, is_parked)).ok_or_else(too_large)
+            let synced_at = (!save.is_hung).then_some(save.sync_began);
+            StoppedGuest::new(&save.gate, &self.spaces, taken, synced_at).ok_or_else(too_large)
         };
-        let (devices, is_parked) = match devices.await {
-            Ok(taken) => taken,
+        let guest = match stopping.await {
+            Ok(guest) => guest,
             Err(why) => {
                 self.resume(&save.gate, pause);
                 return Err(if let Uncaptured::Refused(it) = why { abandoned(it) } else { why });
             }
         };
-        let mut resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
-        resume.is_unparked = !is_parked;
+        save.is_hung |= guest.resume.is_unparked;
+        self.provenance = guest.provenance.clone();
         let is_first = std::mem::take(&mut self.run().has_new_memory);
-        let has_cached_files = save.is_hung || save.gate.guest.was_saved_with_cached_files();
-        let date = self.recovery().capture(!has_cached_files);
-        self.captured_on = save.gate.guest.platform();
-        let software = save.gate.guest.software();
-        Ok((Capture::new(&self.spaces, date, resume, self.captured_on, software, is_first), pause))
+        Ok((Capture::new(&self.spaces, guest, is_first), pause))
     }
 
     fn has_waiting_request(&self) -> bool {
@@ -323,7 +315,9 @@ impl Owner<'_> {
         }
         let phase = Phase::Saving(save.purpose, SaveStep::AwaitingVolume);
         let settled = self.step(phase, self.env.timeout_at(save.by, settling)).await?;
-        settled.map_err(|_| self.not_saved("its guest's writes are waiting for the bucket").into())
+        // If the volume has failed, so will the capture's commit.
+        let waits = |_| self.not_saved("its guest's writes are waiting for the bucket").into();
+        settled.map(drop).map_err(waits)
     }
 
     /// Returns the guest's device state, and whether it has parked as well as it can.

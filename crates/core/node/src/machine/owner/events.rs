@@ -11,10 +11,11 @@ use crate::calls::{Command, Priority, Report, RouteError};
 use crate::machine::disposition::{Disposition, Facts, Kind, disposition};
 use crate::machine::dormant::Dormant;
 use crate::machine::log_writer::{Reply, WriterFailure, preempted};
-use crate::machine::message::{Envelope, Message};
-use crate::machine::phase::Phase;
+use crate::machine::message::{Envelope, Message, Preconditions};
+use crate::machine::phase::{End, Phase};
 use crate::tuning::machine::{
-    BUSY_GUEST_INTERVAL, MIN_TIME_TO_SAVE, SYNC_CHECK_INTERVAL, TICK_LATE_AFTER,
+    BUSY_GUEST_INTERVAL, DELETE_OVERTAKES_AFTER, MIN_TIME_TO_SAVE, SYNC_CHECK_INTERVAL,
+    TICK_LATE_AFTER,
 };
 
 pub(super) enum Event {
@@ -128,6 +129,32 @@ impl Owner<'_> {
     pub(super) fn next_to_join(&self, phase: Phase) -> Option<(Command, Envelope, Reply<Report>)> {
         self.enter(phase);
         self.read_mailbox(self.env.now()).map(|message| message.into_command())
+    }
+
+    /// Begins a delete that is waiting, once the commit that ends an epoch is slow. One that needs a sync or
+    /// names an epoch has to see how that ends.
+    pub(super) async fn overtaking_delete(&self) -> Reply<Report> {
+        let can_overtake = |message: &Message| {
+            let Message::Command { command: Command::Delete, envelope, .. } = message else {
+                return false;
+            };
+            let Preconditions { only, force, .. } = envelope.preconditions;
+            only.is_none() && !self.needs_last_sync(&End::Delete, force) && !message.is_abandoned()
+        };
+        self.env.sleep(DELETE_OVERTAKES_AFTER).await;
+        loop {
+            self.env.sleep(SHORT_PAUSE).await;
+            let taken = self
+                .context
+                .mailbox
+                .take_first(|it| (self.context.is_claimed() && can_overtake(it)).then_some(()));
+            let Some((message, ())) = taken else { continue };
+            let (command, envelope, reply) = message.into_command();
+            match self.accept(&command, &envelope) {
+                Ok(()) => return reply,
+                Err(refusal) => drop(reply.send(Err(refusal))),
+            }
+        }
     }
 
     /// Waits for `work`, or for a message that is to go ahead of it.

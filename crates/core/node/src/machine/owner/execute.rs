@@ -1,27 +1,22 @@
 //! What an owner does for each command.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::ops::ControlFlow::Continue;
 
-use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
-use roost_types::{Code, Instant, LogName};
+use roost_types::Code;
 
-use super::capture::Uncaptured;
-use super::reasons::Found;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step, machine_of};
-use crate::calls::{Command, Detail, Force, ForkCleanup, Priority, Report, RouteError, Timeout};
-use crate::gc::collect_deleted;
+use crate::calls::{Command, Detail, ForkCleanup, Priority, Report, RouteError, Timeout};
 use crate::machine::context::answer_repeated_create;
+use crate::machine::disposition::Kind;
 use crate::machine::log_writer::{self, Contents, Edit, Reply};
-use crate::machine::message::{Envelope, Message};
-use crate::machine::phase::{End, EndStep, Next, Phase, SaveFor, WakeFor};
-use crate::machine::shares::check_has_volume;
-use crate::tuning::machine::KILL_RETRY_PAUSE;
+use crate::machine::message::{Envelope, Message, check_command};
+use crate::machine::phase::{End, SaveFor, WakeFor};
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// Sends back a restore that came before this host had its machine or its checkpoint. Its checkpoint
 /// is read back when it comes again.
-const UNCHECKED: RouteError = RouteError::Moved(None);
+pub(super) const UNCHECKED: RouteError = RouteError::Moved(None);
 
 impl Owner<'_> {
     pub(super) async fn execute(
@@ -123,32 +118,7 @@ impl Owner<'_> {
         }
         let has_guest = !matches!(self.guest, super::Guest::Gone(None));
         let guest_mib = if has_guest { self.spaces.shape.memory_mib } else { 0 };
-        Edit::Update(log_writer::Updating { update, guest_mib }.into())
-    }
-
-    /// Refuses a restore, a delete or a reboot before it troubles the guest.
-    async fn check_ending(&self, command: &Command, envelope: &Envelope) -> Result<(), RouteError> {
-        self.validate(command, envelope)?;
-        if let Command::Restore { id } = command {
-            // The guest is about to be killed, so earlier commands on checkpoints must be done.
-            // A restore that has preempted other work found none under way. It can no longer be
-            // refused as late, so it must not leave the guest answering while it waits.
-            if !envelope.has_begun() {
-                // The machine neither wakes nor flushes meanwhile, so this ends once its caller
-                // has stopped waiting.
-                let (env, by) = (&self.env, envelope.deadline + SHORT_PAUSE);
-                let earlier_commits = env.timeout_at(by, self.log_writer.commit(Edit::None));
-                let phase = Phase::Ending(End::Restore(id.clone()), EndStep::AwaitingCommits);
-                if self.step(phase, earlier_commits).await?.is_err() {
-                    return Err(self.busy_for_too_long());
-                }
-            }
-            log_writer::checkpoint(machine_of(&self.record()), id).map_err(RouteError::Failed)?;
-            if !envelope.is_checked {
-                return Err(UNCHECKED);
-            }
-        }
-        Ok(())
+        Edit::Update { update: update.into(), guest_mib }
     }
 
     /// Whether a command can be carried out as things stand.
@@ -191,11 +161,24 @@ impl Owner<'_> {
             Command::Restore { id } if !envelope.is_checked && self.keeps_checkpoint(id) => {
                 Err(UNCHECKED)
             }
-            Command::ShareWithVolume { .. } => {
-                check_has_volume(machine_of(&self.record()), name).map_err(RouteError::Failed)
+            _ if matches!(Kind::of(Some(command)), Kind::Edit | Kind::Snapshot) => {
+                self.check_edit(command)
             }
             _ => Ok(()),
         }
+    }
+
+    /// Refuses a command whose edit the log writer would. An earlier change that is not durable may yet be
+    /// refused itself, so no refusal that rests on one is final.
+    fn check_edit(&self, command: &Command) -> Result<(), RouteError> {
+        let name = &self.context.name;
+        if check_command(command, name, machine_of(&self.accepted())).is_ok() {
+            return Ok(());
+        }
+        check_command(command, name, machine_of(&self.record())).map_err(RouteError::Failed)?;
+        let why =
+            format!("machine {name} is saving an earlier change that conflicts with this one");
+        Err(RouteError::Later(Code::Unavailable.because(why)))
     }
 
     /// Whether it is a paused sandbox that only the lack of a timeout keeps from being deleted.
@@ -211,30 +194,48 @@ impl Owner<'_> {
         if !envelope.begin(self.env.now()) {
             return Err(self.busy_for_too_long());
         }
-        if command.shows_machine(envelope.preconditions.call) {
-            self.context.exposure.show();
+        if command.shows_machine(envelope.preconditions.call) && !self.awaits_guest(command) {
+            self.show();
         }
         Ok(())
+    }
+
+    /// Whether `command` may yet be refused for its guest's sake. If so, it shows the machine only once it has
+    /// what it needs of that.
+    fn awaits_guest(&self, command: &Command) -> bool {
+        match command {
+            Command::Checkpoint { id } => !self.keeps_checkpoint(id),
+            Command::SetTimeout(timeout) => self.wakes_for(*timeout),
+            command => matches!(command, Command::Wake) || command.is_save(),
+        }
+    }
+
+    /// Notes that a client's call is to be acknowledged, so that no superseded guest may undo it.
+    pub(super) fn show(&self) {
+        self.context.exposure.show();
     }
 
     /// The same for a command that would cut other work short, so that one which is sure to be refused
     /// does not. It is not begun if it has first to wait for a sync, or for the machine's second claim.
     pub(super) fn accept_to_preempt(&self, message: &Message) -> Result<(), RouteError> {
         let Message::Command { command, envelope, .. } = message else { return Ok(()) };
-        match self.needs_last_sync(command, envelope.preconditions.force) {
+        match End::of(command)
+            .is_some_and(|end| self.needs_last_sync(&end, envelope.preconditions.force))
+        {
             _ if !self.context.is_claimed() => Ok(()),
             true => self.validate(command, envelope),
             false => self.accept(command, envelope),
         }
     }
 
-    fn busy_for_too_long(&self) -> RouteError {
+    pub(super) fn busy_for_too_long(&self) -> RouteError {
         let why = format!("machine {} was busy for too long", self.context.name);
         RouteError::Failed(Code::Unavailable.because(why))
     }
 
     /// Notes that a client wants the machine asleep, and perhaps with no timeout.
     fn stay_asleep(&mut self, drops_timeout: bool) -> Edit {
+        self.show();
         self.context.status.update(|it| it.suspended_in = Some(self.ownership.epoch()));
         self.wake_at = None;
         self.dismiss_alarms();
@@ -248,11 +249,16 @@ impl Owner<'_> {
     /// Wakes a paused sandbox that an extension would otherwise destroy in its sleep. One command
     /// does both, so that neither a pause nor the loss of its caller can come between them.
     async fn wake_for_timeout(&mut self, timeout: Timeout) -> Result<(), RouteError> {
-        if matches!(timeout, Timeout::InAtLeast(_)) && self.is_kept_until_killed() {
+        if self.wakes_for(timeout) {
             // This is boxed to keep a sleeping machine's task small.
             Box::pin(self.wake(WakeFor::Client)).await?.touch();
+            self.show();
         }
         Ok(())
+    }
+
+    fn wakes_for(&self, timeout: Timeout) -> bool {
+        matches!(timeout, Timeout::InAtLeast(_)) && self.is_kept_until_killed()
     }
 
     /// Applies a new timeout at once, so that the old one cannot fire while the new one is
@@ -275,107 +281,9 @@ impl Owner<'_> {
         if let Err(refusal) = self.accept(&command, &envelope) {
             return drop(reply.send(Err(refusal)));
         }
+        self.show();
         let unix_ms = self.timer.change(&self.context.machines, timeout);
         self.log_writer.submit(Contents::None, Edit::Timeout(unix_ms), Some(reply));
-    }
-
-    /// Carries out a restore, a delete or a reboot.
-    async fn end_guest(
-        &mut self,
-        end: End,
-        command: Command,
-        envelope: Envelope,
-        reply: Reply<Report>,
-    ) -> Step {
-        if let Err(refusal) = self.check_ending(&command, &envelope).await {
-            return answer(reply, Err(refusal));
-        }
-        let Some(reply) = self.begin_after_last_sync(&end, &command, envelope, reply).await else {
-            return Continue(());
-        };
-        match end {
-            End::Restore(id) => {
-                let restored = self.roll_back(Contents::None, Edit::RollBack(Some(id))).await;
-                let step = if restored.is_ok() { Continue(()) } else { Break(()) };
-                drop(reply.send(restored));
-                step
-            }
-            End::Delete => self.delete(reply).await,
-            End::Reboot => self.reboot(reply).await,
-            End::Release => unreachable!("a release keeps the guest's memory"),
-        }
-    }
-
-    async fn reboot(&mut self, reply: Reply<Report>) -> Step {
-        self.stop_answering(Next::Epoch).await;
-        // The reboot's own commit has every page of the root disk that the queued ones would have
-        // saved.
-        self.log_writer.cancel_waiting();
-        self.context.status.console.note("rebooting, as asked");
-        let rebooted = self.keep_disk_and(Edit::ForgetMemory).await;
-        let has_failed = rebooted.is_err();
-        drop(reply.send(rebooted));
-        if has_failed { self.recover(Loss::Unsaved).await } else { Continue(()) }
-    }
-
-    pub(super) async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
-        let by = self.context.machines.in_time_for_exit(by);
-        match self.sleep(SaveFor::Move, by).await {
-            Ok(()) => {}
-            Err(Uncaptured::Refused(refusal)) => return answer(reply, Err(refusal)),
-            Err(Uncaptured::Unwanted) => unreachable!("only an idle sleep gives way to a request"),
-            Err(Uncaptured::Crashed) => self.recover(Loss::Crashed).await?,
-        }
-        let stays_awake = self.reason_to_run(Found::Nothing).is_some();
-        let detail = if stays_awake { Detail::WakeIt } else { Detail::None };
-        // Answers that the guest has already given get out while its state is uploaded.
-        self.settle();
-        let uploading = Phase::Ending(End::Release, EndStep::AwaitingCommits);
-        let uploaded = self.step(uploading, self.log_writer.commit(Edit::None)).await;
-        // Another host has taken the machine, so that state is to be set aside.
-        if matches!(uploaded, Ok(Err(RouteError::Unanswered))) {
-            return Break(());
-        }
-        self.stop_answering(Next::Release).await;
-        let unseen_since = self.context.exposure.hand_on();
-        let heir = self.context.machines.moves.heir_of(&self.context.name);
-        let released = self.log_writer.commit(Edit::Release { unseen_since, heir }).await;
-        if heir.is_some() && !self.context.machines.is_draining() {
-            self.context.machines.handed_on.insert(self.context.name.clone(), (), self.env.now());
-        }
-        let released = released.map(|report| Report { detail, ..report });
-        while stays_awake
-            && let Some((_, _, reply)) = self.next_to_join(Phase::Ended(Next::Release))
-        {
-            drop(reply.send(released.clone()));
-        }
-        drop(reply.send(released));
-        Break(())
-    }
-
-    /// Deletes the machine at its timeout. If that has to be put off, the timer fires again.
-    pub(super) async fn time_out(&mut self) -> Step {
-        let by = self.env.now() + REQUEST_DEADLINE;
-        if self.last_sync(&End::Delete, &Command::Delete, Force::AfterAMinute, by).await.is_ok() {
-            return self.delete(tokio::sync::oneshot::channel().0).await;
-        }
-        // A guest that cannot be resumed is refused at once.
-        self.env.sleep(KILL_RETRY_PAUSE).await;
-        Continue(())
-    }
-
-    async fn delete(&mut self, reply: Reply<Report>) -> Step {
-        self.stop_answering(Next::Tombstone { drops_state: self.status().is_awake() }).await;
-        let (log, birth) = (LogName::machine(&self.context.name), machine_of(&self.record()).birth);
-        let deleted = self.log_writer.delete().await;
-        self.enter(Phase::Ended(Next::Nothing));
-        if deleted.is_ok() {
-            collect_deleted(&self.env, &self.context.machines.fence, log, birth.position);
-        }
-        // The slot is free by the time that the caller hears.
-        self.context.slot = None;
-        drop(reply.send(deleted));
-        Break(())
     }
 }
 

@@ -200,6 +200,7 @@ impl Owner<'_> {
             return self.fail_to_save(self.too_busy().into(), reply).await;
         }
         let edit = if lacks_memory { Edit::ExpireMemory } else { Edit::None };
+        self.show();
         self.log_writer.submit(contents, edit, Some(reply));
         staged.into_iter().for_each(|staged| self.log_writer.submit(staged, Edit::None, None));
         Continue(())
@@ -221,7 +222,7 @@ impl Owner<'_> {
         let copying = async {
             // A guest cannot be stopped until its volume is durable.
             let settled = self.env.timeout(VOLUME_STALLED_AFTER, self.spaces.settle_volume()).await;
-            settled.map_err(GuestError::unavailable)?;
+            settled.map_err(GuestError::unavailable)?.map_err(GuestError::unavailable)?;
             let round = stager.round(goal, &*save.gate.guest, &memory, &self.env).await?;
             if round.is_none() {
                 let fits = || memory.unsaved_weight() < max_pages;

@@ -162,6 +162,9 @@ impl Owner<'_> {
     pub(super) async fn wake_for_call(&mut self, reply: Reply<Report>) -> Step {
         let outcome =
             self.wake(WakeFor::Client).await.map(|gate| gate.touch()).map(|()| self.report());
+        if outcome.is_ok() {
+            self.show();
+        }
         let is_marked = self.unmarked_gate().is_none() && machine_of(&self.record()).keeps_running;
         if outcome.is_err() || is_marked || !self.is_never_idle() {
             return answer(reply, outcome);

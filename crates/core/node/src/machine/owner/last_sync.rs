@@ -2,76 +2,53 @@
 //!
 //! No host can tell whether a guest will ever finish its sync, so none tries: the command is carried
 //! out once the sync has ended, and is otherwise refused as `unsynced`, unless its caller gives
-//! [`Force`]. It is begun only after the sync, so a caller that has stopped waiting has had no
-//! effect. A long sync outlasts its call, and then serves the repeat that is waiting at its end.
+//! [`Force`]. The sync has ended once the volume has committed all that it has taken.
 //!
-//! A guest that was saved without a sync *owes* one, since its memory may hold the only copy of some
-//! files. So it is resumed before any command for which a running guest would sync.
+//! A guest that was saved with files in its cache *owes* a sync, since its memory holds their only
+//! copy. So it is resumed before any command that could drop them. If a request may have written them, it is
+//! resumed before every save too.
 
+use roost_fence::record::Resume;
 use roost_types::Instant;
 
+use super::end_run::RunEnd;
+use super::roll_back::Loss;
 use super::sync::Waited;
 use super::sync_progress::max_pages_of_a_sync;
-use super::{Guest, Owner};
-use crate::calls::{Command, Force, Report, RouteError};
+use super::{Guest, Owner, machine_of};
+use crate::calls::{Command, Force, RouteError};
 use crate::kill_clock::Look;
-use crate::machine::log_writer::Reply;
 use crate::machine::message::{Envelope, unsynced};
 use crate::machine::phase::{End, EndStep, Phase, WakeFor};
+use crate::machine::sealed::is_sealed;
 use crate::tuning::machine::{LEAST_SYNC_BEFORE_KILL, SYNC_CHECK_INTERVAL};
 use crate::tuning::routing::NETWORK_DELAY;
 
 impl Owner<'_> {
-    /// Has the guest sync what outlives `command`, and then begins that or a repeat of it. Returns
-    /// whom to answer, if it is to be carried out.
-    pub(super) async fn begin_after_last_sync(
-        &mut self,
-        end: &End,
-        command: &Command,
-        mut envelope: Envelope,
-        mut reply: Reply<Report>,
-    ) -> Option<Reply<Report>> {
-        let (force, by) = (envelope.preconditions.force, envelope.deadline - NETWORK_DELAY);
-        if let Err(refusal) = self.last_sync(end, command, force, by).await {
-            let step = EndStep::Unsynced { call: envelope.preconditions.call };
-            while let Some((_, _, repeat)) = self.next_to_join(Phase::Ending(end.clone(), step)) {
-                drop(repeat.send(Err(refusal.clone())));
-            }
-            drop(reply.send(Err(refusal)));
-            return None;
-        }
-        loop {
-            if envelope.has_begun() || !reply.is_closed() {
-                // A resume may have begun another epoch.
-                match self.accept(command, &envelope) {
-                    Ok(()) => return Some(reply),
-                    Err(refusal) => drop(reply.send(Err(refusal))),
-                }
-            }
-            let Some(repeat) = self.next_to_join(Phase::Ending(end.clone(), EndStep::Synced))
-            else {
-                self.gate().inspect(|gate| gate.reopen());
-                return None;
-            };
-            (_, envelope, reply) = repeat;
-        }
-    }
-
-    /// Whether `command` waits for a sync: it drops the guest's memory, and keeps a disk.
-    pub(super) fn needs_last_sync(&self, command: &Command, force: Force) -> bool {
+    /// Whether `end` waits for a sync: it drops the guest's memory, and keeps a disk.
+    pub(super) fn needs_last_sync(&self, end: &End, force: Force) -> bool {
         force != Force::Now
-            && match command {
-                Command::Reboot => true,
-                Command::Restore { .. } | Command::Delete => self.settings().volume.is_some(),
-                _ => false,
+            && match end {
+                End::Reboot => true,
+                End::Restore(_) | End::Delete => self.settings().volume.is_some(),
+                End::Release => false,
             }
     }
 
-    /// Memory that its volume has left behind owes nothing, but only a claim of that shows it.
-    pub(super) fn owes_a_sync(&self) -> bool {
-        let Guest::Gone(Some(resume)) = &self.guest else { return false };
-        resume.is_unsynced
+    /// The memory of a guest that does not run, if it has the only copy of some files. Memory that its volume
+    /// has left behind owes nothing, but only a claim of that shows it. A snapshot leaves the sync to its forks.
+    fn owing_memory(&self) -> Option<&Resume> {
+        let (Guest::Gone(Some(resume)) | Guest::Paused { resume, .. }) = &self.guest else {
+            return None;
+        };
+        let owes = resume.owes_a_sync()
             && self.spaces.volume.as_ref().is_none_or(|it| it.writes() == resume.volume_writes)
+            && !is_sealed(machine_of(&self.record()));
+        owes.then_some(resume)
+    }
+
+    pub(super) fn owes_a_sync(&self) -> bool {
+        self.owing_memory().is_some()
     }
 
     /// Wakes the machine, unless the claim of its volume shows that it would only boot.
@@ -90,12 +67,19 @@ impl Owner<'_> {
         command: &Command,
         envelope: &Envelope,
     ) -> Result<(), RouteError> {
+        let Some(resume) = self.owing_memory() else { return Ok(()) };
         let syncs = match command {
             Command::Suspend => envelope.preconditions.call.is_some(),
             Command::Checkpoint { id } => !self.keeps_checkpoint(id),
             command => command.is_save(),
         };
-        if !(syncs && self.owes_a_sync()) {
+        // Memory goes with one state of a volume, so a checkpoint or a fork of that machine may have to boot.
+        let needs_disks = match command {
+            Command::Suspend | Command::Pause => false,
+            Command::Flush => true,
+            _ => self.settings().volume.is_some(),
+        };
+        if !(syncs && (needs_disks || resume.is_unsynced)) {
             return Ok(());
         }
         self.validate(command, envelope)?;
@@ -106,31 +90,37 @@ impl Owner<'_> {
     pub(super) fn awaits_owed_sync(&self, command: &Command, envelope: &Envelope) -> bool {
         let force = envelope.preconditions.force;
         self.owes_a_sync()
-            && self.needs_last_sync(command, force)
+            && End::of(command).is_some_and(|end| self.needs_last_sync(&end, force))
             && self.validate(command, envelope).is_ok()
             && !self.is_forced(force)
     }
 
-    /// Succeeds once the guest may be ended, and then leaves its gate closed.
+    /// Has the guest sync what outlives `end`. Unless this is refused, it leaves the gate closed.
     pub(super) async fn last_sync(
         &mut self,
         end: &End,
-        command: &Command,
         force: Force,
         by: Instant,
-    ) -> Result<(), RouteError> {
-        if self.needs_last_sync(command, force)
-            && let Err(refusal) = self.sync_with_gate_closed(end, by, force).await
-        {
-            if !self.is_forced(force) {
+    ) -> Result<RunEnd, RouteError> {
+        let synced = match self.needs_last_sync(end, force) {
+            true => self.sync_with_gate_closed(end, by, force).await,
+            false => Ok(RunEnd::Saved),
+        };
+        match synced {
+            Ok(RunEnd::Saved) => {}
+            Ok(lost) if force != Force::AfterAMinute => return Ok(lost),
+            Err(refusal) if !self.is_forced(force) => {
                 self.gate().inspect(|gate| gate.reopen());
                 return Err(refusal);
             }
-            tracing::warn!(machine = %self.context.name, "killing a guest that has not synced its volume");
-            metrics::counter!("roost_unsynced_kills_total").increment(1);
+            // A kill has no more to wait for.
+            Ok(RunEnd::Lost(_)) | Err(_) => {
+                tracing::warn!(machine = %self.context.name, "killing a guest that has not synced its volume");
+                metrics::counter!("roost_unsynced_kills_total").increment(1);
+            }
         }
         self.enter(Phase::Ending(end.clone(), EndStep::Synced));
-        Ok(())
+        Ok(RunEnd::Saved)
     }
 
     /// Whether it is a kill that has stopped waiting for the guest.
@@ -219,20 +209,31 @@ impl Owner<'_> {
         end: &End,
         mut by: Instant,
         force: Force,
-    ) -> Result<(), RouteError> {
+    ) -> Result<RunEnd, RouteError> {
         let (phase, is_delete) =
             (Phase::Ending(end.clone(), EndStep::Syncing), *end == End::Delete);
         self.enter(phase.clone());
         self.resume_for_last_sync(WakeFor::LastSync { is_delete, force }).await?;
-        let Some(gate) = self.gate() else { return Ok(()) };
+        let Some(gate) = self.gate() else { return Ok(RunEnd::Saved) };
         self.enter(phase.clone());
         // The sync could miss what a request writes from now on, so no client may hear of that.
         gate.close(NETWORK_DELAY).await;
         gate.hold_answers();
-        let waiting = self.await_sync(gate.guest.flush_caches_to_end(), &mut by, |_| false);
-        // Only a guest that has crashed fails to sync, and it has no cache left to keep.
-        if let Some(Waited::Done(_)) = self.step(phase, self.unless_forced(force, waiting)).await? {
-            return Ok(());
+        let syncing = async {
+            // Only a guest that has crashed fails to sync.
+            let has_crashed = gate.guest.flush_caches_to_end().await.is_err();
+            // One that has no cache has itself flushed every write that it has confirmed.
+            let is_lost = gate.guest.has_caches() && self.spaces.settle_volume().await.is_err();
+            match (has_crashed, is_lost) {
+                (true, _) => RunEnd::Lost(Loss::Crashed),
+                (false, true) => RunEnd::Lost(Loss::Unsaved),
+                (false, false) => RunEnd::Saved,
+            }
+        };
+        let waiting = self.await_sync(syncing, &mut by, |_| false);
+        if let Some(Waited::Done(it)) = self.step(phase, self.unless_forced(force, waiting)).await?
+        {
+            return Ok(it);
         }
         let why = match self.spaces.holds_writes_back() {
             true => "its writes are waiting for the bucket",

@@ -7,6 +7,7 @@ mod adopt;
 mod alarm;
 mod capture;
 mod dormancy;
+mod end_run;
 mod events;
 mod execute;
 mod fence_volume;
@@ -42,7 +43,7 @@ use parking_lot::Mutex;
 use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Env, Epoch, Instant, Platform, Settings, Task};
+use roost_types::{Env, Epoch, Instant, Settings, Task};
 
 use self::alarm::Alarms;
 use self::events::Event;
@@ -62,6 +63,7 @@ use super::phase::{Phase, StartStep, WakeFor};
 use super::recovery_point::RecoveryPoint;
 use super::sealed;
 use super::status::Status;
+use super::stopped_guest::Provenance;
 use super::transfer::Arrival;
 use crate::admission::{PausedGuest, WakeHistory};
 use crate::calls::{Detail, Report};
@@ -106,8 +108,8 @@ pub(super) struct Owner<'a> {
     history: WakeHistory,
     /// When the guest was last saved because the lease was at risk.
     saved_ahead_at: Instant,
-    /// What the memory was last captured on.
-    captured_on: Option<Platform>,
+    /// That of the last capture.
+    provenance: Provenance,
     /// The earlier owners' guests that are being read.
     arrivals: Vec<Arrival>,
 }
@@ -181,7 +183,7 @@ impl<'a> Owner<'a> {
             }),
             timer: Timer::new(&context.machines, &machine.profile),
             guest: Guest::Gone(machine.saved.resume.clone()),
-            captured_on: machine.saved.platform,
+            provenance: Provenance::of(&machine.saved),
             arrivals: Vec::new(),
             wake_at: machine.keeps_running.then(|| context.machines.env.now()),
             unfenced: (machine.settings.volume.is_some())
@@ -341,14 +343,25 @@ impl<'a> Owner<'a> {
         self.context.status.get()
     }
 
+    /// The last commit.
     fn record(&self) -> Arc<Record> {
         self.context.status.last_commit.lock().clone().expect("an owner has a record")
+    }
+
+    /// The record as it will be once every change that has been accepted is durable.
+    fn accepted(&self) -> Arc<Record> {
+        self.log_writer.backlog.over(|| self.record())
+    }
+
+    /// Whether a client has suspended the machine, and nothing has woken it since.
+    fn is_suspended(&self) -> bool {
+        self.status().suspended_in == Some(self.ownership.epoch())
     }
 
     /// Whether the checkpoint exists, and no queued commit will drop it.
     fn keeps_checkpoint(&self, id: &str) -> bool {
         // In the other order, a drop could be finished between the two questions.
-        !self.log_writer.is_dropping(id) && checkpoint(machine_of(&self.record()), id).is_ok()
+        !self.log_writer.backlog.drops(id) && checkpoint(machine_of(&self.record()), id).is_ok()
     }
 
     fn settings(&self) -> Settings {

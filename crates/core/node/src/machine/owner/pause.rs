@@ -9,7 +9,7 @@ use std::sync::Arc;
 use roost_fence::record::Resume;
 
 use super::roll_back::Loss;
-use super::{Guest, Owner};
+use super::{Guest, Owner, machine_of};
 use crate::admission::holds_connections;
 use crate::calls::RouteError;
 use crate::cpu::Class;
@@ -20,7 +20,8 @@ use crate::tuning::machine::{FREEZE_TIMEOUT, START_TIMEOUT, THAW_TIMEOUT};
 impl Owner<'_> {
     /// Whether the guest should be kept when it is next idle.
     pub(super) fn may_pause(&self) -> bool {
-        self.settings().pause && self.context.machines.guest_memory.keeps_any()
+        machine_of(&self.accepted()).settings.pause
+            && self.context.machines.guest_memory.keeps_any()
     }
 
     /// Freezes a guest that has just been captured, and says whether that worked.

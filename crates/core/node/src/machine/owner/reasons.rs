@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roost_types::Instant;
 
-use super::{Guest, Owner};
+use super::{Guest, Owner, machine_of};
 use crate::machine::gate::RequestGate;
 
 /// Those that keep a guest from an idle sleep come first.
@@ -80,7 +80,12 @@ impl Owner<'_> {
 
     /// How long a running guest may be idle just now, unless that is for ever.
     pub(super) fn idle_timeout(&self) -> Option<Duration> {
-        self.timer.idle_timeout(self.settings().idle_timeout(), self.env.now())
+        self.timer.idle_timeout(self.usual_idle_timeout(), self.env.now())
+    }
+
+    /// The same, by its settings alone. A sleep that began now would be written after every accepted change.
+    pub(super) fn usual_idle_timeout(&self) -> Option<Duration> {
+        machine_of(&self.accepted()).settings.idle_timeout()
     }
 
     /// For how long after its last request the guest may keep itself awake, if that is limited.

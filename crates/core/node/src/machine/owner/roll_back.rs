@@ -1,5 +1,6 @@
 //! Ending an epoch on this host, and beginning the next one from saved state.
 
+use std::ops::ControlFlow;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -12,6 +13,7 @@ use crate::calls::{Report, RouteError};
 use crate::machine::disks::Spaces;
 use crate::machine::log_writer::{Contents, Edit};
 use crate::machine::phase::{Next, Phase};
+use crate::machine::stopped_guest::Provenance;
 use crate::tuning::machine::DAMAGE_RETRY_AFTER;
 
 /// Why a guest's memory has been lost.
@@ -25,6 +27,9 @@ pub(super) enum Loss {
     /// The guest wrote to its disks and then failed to start. No client has seen those writes.
     Unstarted,
 }
+
+/// The outcome of the commit that begins a new epoch, unless a delete has overtaken that.
+type RolledBack = ControlFlow<(), Result<Report, RouteError>>;
 
 /// The damaged or missing pack that ended the last guest.
 pub(super) struct Damage {
@@ -71,8 +76,17 @@ impl Owner<'_> {
         // A guest that was resumed unsynced has not started until it has synced, and nobody has seen its writes.
         let disk = &self.spaces.disk;
         let keeps_disk = keeps_disk && (!disk.is_dirty() || disk.freeze().may_go_alone());
-        let has_recovered = keeps_disk && self.keep_disk_and(Edit::RollBack(None)).await.is_ok()
-            || self.roll_back(Contents::None, Edit::RollBack(None)).await.is_ok();
+        let mut has_recovered = false;
+        if keeps_disk {
+            has_recovered = self.keep_disk_and(Edit::RollBack(None)).await?.is_ok();
+        }
+        has_recovered = has_recovered
+            || match loss {
+                // Its caller is in the middle of a wake, and goes on with that.
+                Loss::Unstarted => self.roll_back(Contents::None, Edit::RollBack(None)).await,
+                _ => self.roll_back_or_delete(Contents::None, Edit::RollBack(None)).await?,
+            }
+            .is_ok();
         let until = self.env.now() + DAMAGE_RETRY_AFTER;
         self.damage = damage.map(|error| Box::new(Damage { error, is_in_memory, until }));
         if !has_recovered {
@@ -84,10 +98,10 @@ impl Owner<'_> {
 
     /// Begins a new epoch with every write that the guest has made to its root disk. If there are
     /// any since memory was saved, the commit drops that memory.
-    pub(super) async fn keep_disk_and(&mut self, edit: Edit) -> Result<Report, RouteError> {
+    pub(super) async fn keep_disk_and(&mut self, edit: Edit) -> RolledBack {
         // Only a guest that is gone has made its last write.
         self.stop_answering(Next::Epoch).await;
-        self.roll_back(Contents::Disk(self.spaces.disk.freeze()), edit).await
+        self.roll_back_or_delete(Contents::Disk(self.spaces.disk.freeze()), edit).await
     }
 
     /// Begins a new epoch, from a checkpoint or else from the last commit and `contents`.
@@ -98,10 +112,46 @@ impl Owner<'_> {
     ) -> Result<Report, RouteError> {
         self.stop_answering(Next::Epoch).await;
         let is_restore = matches!(edit, Edit::RollBack(Some(_)));
+        let committed = self.commit_epoch(contents, edit).await;
+        self.open_epoch(committed, is_restore).await
+    }
+
+    /// The same, but a delete need not wait for that. A full bucket takes a tombstone and no pages.
+    pub(super) async fn roll_back_or_delete(
+        &mut self,
+        contents: Contents,
+        edit: Edit,
+    ) -> RolledBack {
+        self.stop_answering(Next::Epoch).await;
+        let is_restore = matches!(edit, Edit::RollBack(Some(_)));
+        let waited = tokio::select! {
+            biased;
+            committed = self.commit_epoch(contents, edit) => Ok(committed),
+            reply = self.overtaking_delete() => Err(reply),
+        };
+        match waited {
+            Ok(committed) => Continue(self.open_epoch(committed, is_restore).await),
+            Err(reply) => {
+                let _ = Box::pin(self.delete(reply)).await;
+                Break(())
+            }
+        }
+    }
+
+    async fn commit_epoch(&self, contents: Contents, edit: Edit) -> Result<Report, RouteError> {
         let committing = self.log_writer.commit_with(contents, edit);
-        let (report, ()) = futures::join!(committing, self.spaces.settle_volume());
+        // The next guest must read only what is durable. A volume that fails is claimed afresh.
+        futures::join!(committing, self.spaces.settle_volume()).0
+    }
+
+    /// Opens the saved state for the epoch that has been `committed`.
+    async fn open_epoch(
+        &mut self,
+        committed: Result<Report, RouteError>,
+        is_restore: bool,
+    ) -> Result<Report, RouteError> {
         self.settle();
-        let report = report?;
+        let report = committed?;
         self.log_writer.clear_failures();
         (self.has_unstarted_writes, self.damage) = (false, None);
         let record = self.record();
@@ -117,7 +167,7 @@ impl Owner<'_> {
                 saved,
             )
         };
-        self.guest = Guest::Gone(saved.resume.clone());
+        (self.guest, self.provenance) = (Guest::Gone(saved.resume.clone()), Provenance::of(saved));
         self.ownership = ownership(self.context, &record);
         self.log_writer.follow(self.spaces.disk.clone());
         self.timer.load(&self.context.machines, &machine_of(&record).profile);

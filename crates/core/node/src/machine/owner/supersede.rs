@@ -14,6 +14,7 @@ use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Detail, Report, RouteError, Superseded};
 use crate::machine::log_writer::{Contents, Edit, Reply};
 use crate::machine::phase::{Next, Phase};
+use crate::machine::stopped_guest::StoppedGuest;
 use crate::machine::superseded::{self, Exposure};
 use crate::machine::transfer::{Arrival, Remains, TakenGuest};
 
@@ -40,7 +41,7 @@ impl Owner<'_> {
                 Remains::Running(run.gate)
             }
             Guest::Gone(Some(resume)) if !self.has_unstarted_writes => {
-                Remains::Captured(resume, self.captured_on)
+                Remains::Captured(StoppedGuest { resume, provenance: self.provenance.clone() })
             }
             Guest::Gone(_) | Guest::Paused { .. } => Remains::Nothing,
         };

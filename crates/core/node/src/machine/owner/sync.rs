@@ -5,6 +5,7 @@
 //! its deadline, and is otherwise refused. A sync that outlasts its call goes on in the guest, which
 //! leaves less for the next.
 
+use roost_driver::GuestError;
 use roost_types::Instant;
 
 use super::Owner;
@@ -37,7 +38,15 @@ impl Owner<'_> {
             SaveFor::Move => is_hung(progress, MOVE_UNSYNCED_AFTER),
             SaveFor::Departure => is_hung(progress, DEPART_UNSYNCED_AFTER),
         };
-        let waiting = self.await_sync(save.gate.guest.flush_caches(), &mut save.by, gives_up);
+        let syncing = async {
+            save.gate.guest.flush_caches().await?;
+            // The other saves have a capture, which waits for the volume.
+            if purpose == SaveFor::Flush {
+                self.spaces.settle_volume().await.map_err(GuestError::unavailable)?;
+            }
+            Ok(())
+        };
+        let waiting = self.await_sync(syncing, &mut save.by, gives_up);
         match self.step(Phase::Saving(purpose, step), waiting).await.map_err(abandoned)? {
             Waited::Done(done) => {
                 done.map_err(|error| self.uncaptured(error))?;

@@ -59,7 +59,7 @@ impl Owner<'_> {
         &self,
         gate: &'a RequestGate,
     ) -> Option<&'a dyn LastingConnections> {
-        let waits = machine_of(&self.record()).profile.sleep_while_waiting && self.may_pause();
+        let waits = machine_of(&self.accepted()).profile.sleep_while_waiting && self.may_pause();
         gate.guest.lasting_connections().filter(|_| waits && !self.is_past_awake_cap(gate))
     }
 

@@ -85,7 +85,7 @@ impl Owner<'_> {
     fn prepare_boot(&mut self) -> Result<(), RouteError> {
         // The entry that lowers its memory would tell its project's quota that it has no larger guest.
         let is_a_projects = super::machine_of(&self.record()).profile.project.is_some();
-        if is_a_projects && self.log_writer.is_lowering_memory(self.settings().memory_mib) {
+        if is_a_projects && self.log_writer.backlog.lowers_memory(self.settings().memory_mib) {
             return Err(RouteError::Later(Code::Unavailable.because("it is being resized")));
         }
         self.spaces.prepare_boot(
@@ -228,7 +228,7 @@ impl Owner<'_> {
         let last_wanted = self.last_crash.as_mut().and_then(|it| it.last_wanted.take());
         last_wanted.filter(|_| why == WakeFor::CarryingOn).inspect(|&at| gate.set_last_wanted(at));
         let first_tick =
-            self.settings().idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
+            self.usual_idle_timeout().map_or(MAX_TICK_INTERVAL, |t| t.min(MAX_TICK_INTERVAL));
         let (tick_at, has_new_memory) =
             (self.timer.next_tick(gate.opened, first_tick), matches!(start, Start::Booted));
         let recovery = self.recovery().clone();

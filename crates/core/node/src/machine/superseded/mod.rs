@@ -107,8 +107,8 @@ pub(super) fn note_step(
 /// Keeps all of `guest`, which is in `whole`, even if the machine has no room for another checkpoint.
 pub(super) fn keep(machine: &mut Machine, guest: &Superseded, whole: Snapshot, now_unix_ms: u64) {
     machine.awaited.retain(|it| it.epoch != guest.epoch);
-    let snapshot =
-        Snapshot { resume: guest.base.resume.clone(), platform: guest.base.platform, ..whole };
+    let Snapshot { memory, devices, disk, .. } = whole;
+    let snapshot = Snapshot { memory, devices, disk, ..guest.base.clone() };
     let mut made = Checkpoint::new(id_of(guest.epoch), now_unix_ms, guest.epoch, snapshot.usable());
     made.service_counts = guest.service_counts;
     machine.checkpoints.push(made);

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_chunks::Space;
 use roost_driver::GuestError;
-use roost_fence::record::{Record, Resume, Snapshot};
+use roost_fence::record::{Record, Snapshot};
 use roost_types::tuning::RETRY_INTERVAL;
-use roost_types::{Name, PAGE_BYTES, Platform, Task};
+use roost_types::{Name, PAGE_BYTES, Task};
 
 use crate::calls::Superseded;
 use crate::machine::Machines;
@@ -18,6 +18,7 @@ use crate::machine::disks::Spaces;
 use crate::machine::gate::RequestGate;
 use crate::machine::log_writer::LogWriter;
 use crate::machine::ownership::LastCommit;
+use crate::machine::stopped_guest::StoppedGuest;
 use crate::machine::superseded::Shelved;
 use crate::tuning::machine::{
     ASK_BUSY_TIMEOUT, FLUSH_PAUSE_TIMEOUT, MEMORY_STEP_PAGES, MOVE_UNSYNCED_AFTER,
@@ -41,13 +42,11 @@ pub(in crate::machine) struct TakenGuest {
 /// What there is besides the root disk.
 pub(in crate::machine) enum Remains {
     Running(Arc<RequestGate>),
-    /// A sleep that the bucket may lack, and what its memory was saved on.
-    Captured(Resume, Option<Platform>),
+    /// A sleep that the bucket may lack.
+    Captured(StoppedGuest),
     /// The guest has ended uncaptured.
     Nothing,
 }
-
-type Memory = (Resume, Option<Platform>);
 
 impl TakenGuest {
     /// Sets the guest aside, in the background.
@@ -69,7 +68,7 @@ impl TakenGuest {
                 gate.kill_guest().await;
                 memory.inspect_err(|why| machines.note_guest_lost(&self.name, why)).ok()
             }
-            Remains::Captured(resume, platform) => Some((resume, platform)),
+            Remains::Captured(guest) => Some(guest),
             Remains::Nothing => None,
         };
         let (name, settling) = (self.name.clone(), self.shelve_when_settled(machines, memory));
@@ -82,38 +81,40 @@ impl TakenGuest {
     async fn shelve_when_settled(
         self,
         machines: &Arc<Machines>,
-        mut memory: Option<Memory>,
+        mut memory: Option<StoppedGuest>,
     ) -> Option<Shelved> {
         // A commit in doubt may have landed before the claim, which then keeps only what that one names.
         self.log_writer.until_settled().await;
         let record = self.later_record.lock().clone().unwrap_or(self.record);
         let machine = record.machine().expect("an owner's record holds a machine");
         // If the guest's last writes to the volume were refused, the new owner's could reach the same count.
-        if let (Some((resume, _)), Some(volume)) = (&memory, &self.spaces.volume)
+        if let (Some(StoppedGuest { resume, .. }), Some(volume)) = (&memory, &self.spaces.volume)
             && volume.until_durable(resume.volume_writes).await.is_err()
         {
             machines.note_guest_lost(&self.name, "it wrote to its volume afterwards");
             memory = None;
         }
 
-        let (resume, platform) = memory.unzip();
+        let resume = memory.as_ref().map(|it| &it.resume);
         let mut spaces = self.spaces.own();
         if resume.is_none() {
             spaces[..2].iter_mut().for_each(|it| *it = it.emptied());
         }
         let has_new_memory = spaces[..2].iter().any(|it| it.unsaved_pages() > 0)
             || resume.is_some()
-                && (&resume, spaces[0].manifest())
-                    != (&machine.saved.resume, machine.saved.memory.clone());
+                && (resume, spaces[0].manifest())
+                    != (machine.saved.resume.as_ref(), machine.saved.memory.clone());
         if !has_new_memory && !self.spaces.disk.is_dirty() {
             return None;
         }
-        let [memory, devices, disk] = spaces.each_ref().map(Space::manifest);
-        let platform = platform.flatten();
+        let base = match (memory, spaces.each_ref().map(Space::manifest)) {
+            (Some(guest), manifests) => guest.snapshot(manifests),
+            (None, [_, _, disk]) => Snapshot { disk, ..Snapshot::default() },
+        };
         let guest = Superseded {
             birth: machine.birth,
             epoch: record.epoch,
-            base: Snapshot { memory, devices, disk, resume, platform, ..Snapshot::default() },
+            base,
             pages: spaces.each_ref().map(Space::pages),
             changed_pages: spaces.each_ref().map(Space::unsaved_pages),
             working_set: spaces[0].working_set(),
@@ -129,10 +130,11 @@ impl TakenGuest {
         &mut self,
         machines: &Machines,
         gate: &RequestGate,
-    ) -> Result<Memory, GuestError> {
+    ) -> Result<StoppedGuest, GuestError> {
         let (env, guest) = (&machines.env, &gate.guest);
         // Once the new owner writes to the volume, the memory is of no use, and nor are the files in it.
-        let has_synced = env.timeout(MOVE_UNSYNCED_AFTER, guest.flush_caches()).await == Ok(Ok(()));
+        let (began, syncing) = (env.now(), env.timeout(MOVE_UNSYNCED_AFTER, guest.flush_caches()));
+        let synced_at = (syncing.await == Ok(Ok(()))).then_some(began);
         self.must_run |= env.timeout(ASK_BUSY_TIMEOUT, guest.is_busy()).await == Ok(true);
 
         let mut turn = Some(machines.shelf.capturing.lock().await);
@@ -149,12 +151,8 @@ impl TakenGuest {
                 Err(_) => drop(turn.take_if(|_| self.spaces.memory.writes() == copied)),
             }
         };
-        let (devices, is_parked) = captured?;
         let too_large = || GuestError::unavailable("its device state is too large");
-        let devices = self.spaces.store_devices(devices).ok_or_else(too_large)?;
-        let mut resume = Resume::new(devices, self.spaces.volume_writes(), self.spaces.shape);
-        (resume.is_unsynced, resume.is_unparked) = (!has_synced, !is_parked);
-        Ok((resume, guest.platform()))
+        StoppedGuest::new(gate, &self.spaces, captured?, synced_at).ok_or_else(too_large)
     }
 
     async fn pause_and_copy(
