@@ -51,7 +51,7 @@ impl Agent {
         let mut request = self.post("/filesystem.Filesystem/Remove", "application/json");
         request.headers_mut().into_iter().for_each(|own| own.extend(headers.clone()));
         let at = json_of(&At { path: path.into(), ..At::default() });
-        whole(self.client.send(request, at).await?.into_body(), MAX_MESSAGE_BYTES).await.map(drop)
+        whole(self.client.send(request, at).await?, MAX_MESSAGE_BYTES).await.map(drop)
     }
 
     /// Like [`Self::upload`], but a relative path starts where it does for a reader that names no user, and a
