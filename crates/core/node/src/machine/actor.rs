@@ -100,18 +100,12 @@ impl ActorContext {
         };
         let takeover =
             log.retry_claim(|| self.take_over_when_admitted(&log, message, needs_slot)).await?;
-        let Takeover {
-            machine,
-            slot,
-            prefetched,
-            is_damaged,
-            is_rescued,
-            unseen_since,
-            awaited_until,
-        } = takeover;
+        let Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since, away } =
+            takeover;
         self.exposure = Exposure::new(unseen_since);
+        let spared = away.filter(|_| message.is_request_for_one_epoch());
         self.spared_until =
-            awaited_until.filter(|_| message.is_request_for_one_epoch()).unwrap_or_default();
+            spared.and_then(|it| self.machines.host.absences.awaited_until(it)).unwrap_or_default();
         (self.prefetched, self.is_damaged, self.is_rescued) = (prefetched, is_damaged, is_rescued);
         self.slot = self.slot.take().or(slot);
         // A client's command does not wait for a wake, which follows unless it has cleared the mark.

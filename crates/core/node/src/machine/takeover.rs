@@ -8,7 +8,9 @@ use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, EventKind, Incarnation, Instant, LogName, Name, Row, WentBack};
+use roost_types::{
+    Code, Epoch, EventKind, Incarnation, IncarnationId, Instant, LogName, Name, Row, WentBack,
+};
 
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
@@ -37,8 +39,8 @@ pub(super) struct Takeover {
     pub is_rescued: bool,
     /// The epoch of an awaited guest, if nobody has seen anything of a later one.
     pub unseen_since: Option<Epoch>,
-    /// Until when that guest's host may return.
-    pub awaited_until: Option<Instant>,
+    /// The owner that it was taken from, if that may return with its guest.
+    pub away: Option<IncarnationId>,
 }
 
 impl ActorContext {
@@ -182,22 +184,18 @@ impl ActorContext {
             }
             self.tell_of_takeover(machine, writer.last(), may_have_lost);
         }
-        let is_rescued =
-            machine.owner.as_ref().is_some_and(|it| it.host != self.lease.incarnation().host);
+        let (is_rescued, away) = self.last_host_of(machine, awaits_guest);
         // Only a release has this field.
         let unseen_since = awaits_guest.then_some(last.epoch).or(machine.unseen_since);
-        let awaited = machine.owner.as_ref().filter(|_| awaits_guest);
-        let awaited_until = awaited.and_then(|it| machines.host.absences.awaited_until(it.id));
         let Ok(machine) = claimed else { return Ok(Err(Fenced)) };
-        Ok(Ok(Takeover {
-            machine,
-            slot,
-            prefetched,
-            is_damaged,
-            is_rescued,
-            unseen_since,
-            awaited_until,
-        }))
+        Ok(Ok(Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since, away }))
+    }
+
+    /// Whether a vacant `machine` was another host's, and its owner if the claim `awaits_guest` of that.
+    fn last_host_of(&self, machine: &Machine, awaits_guest: bool) -> (bool, Option<IncarnationId>) {
+        let owner = machine.owner.as_ref();
+        let is_another = owner.is_some_and(|it| it.host != self.lease.incarnation().host);
+        (is_another, owner.filter(|_| awaits_guest).map(|it| it.id))
     }
 
     /// Takes a slot for `machine`, unless the actor has one.

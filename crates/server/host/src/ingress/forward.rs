@@ -39,6 +39,18 @@ impl Format for ConditionalHead {
 }
 
 impl RequestHead {
+    /// That of a request in HTTP, whose conditions are among its headers.
+    pub fn of_client(
+        id: TraceId,
+        (machine, port): (&Name, Option<u16>),
+        credential: Credential,
+        bytes: Bytes,
+        framing: Framing,
+    ) -> Self {
+        let conditions = super::conditions::read(port, &bytes);
+        Self { id, machine: machine.clone(), port, credential, bytes, framing, conditions }
+    }
+
     /// Its bytes for a peer. Before format 8, only the conditions that are among its headers get there.
     pub fn pack(&self, formats: &Formats) -> Bytes {
         match formats.has_v8() && self.conditions != Conditions::default() {

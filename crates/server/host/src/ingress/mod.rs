@@ -180,18 +180,9 @@ impl Ingress {
         // wait long.
         drop(request);
         let limit = |content| grant::limit(grant.as_deref(), content);
-        let conditions = conditions::read(port, &bytes);
         let mut routed = RoutedRequest {
             ingress: self,
-            head: RequestHead {
-                id,
-                machine: machine.clone(),
-                port,
-                credential,
-                bytes,
-                framing,
-                conditions,
-            },
+            head: RequestHead::of_client(id, (machine, port), credential, bytes, framing),
             body: limit(content).into(),
             client,
             is_safe,

@@ -76,11 +76,21 @@ async fn a_change_is_logged_before_its_guest_has_it_and_is_not_called_refused_if
 {
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "").await;
-    lab.sh("vole", "(sleep 1; sudo kill -STOP $PPID) >&- 2>&- &").await;
+    lab.sh("vole", "true").await;
     let client = lab.client(0);
     let impatient = client.with_timeout(std::time::Duration::from_secs(1));
-    let list = get("/v1/machines/vole/processes");
-    until("the agent is stopped", async || impatient.send(&list).await.is_err()).await;
+    let script =
+        "until [ -e /tmp/go ]; do sleep 0.1; done; kill -STOP $PPID; echo halted >/dev/console";
+    client
+        .call(&exec(json!({"argv": ["sh", "-c", script], "user": "root", "detach": true})))
+        .await
+        .unwrap();
+    let go = Request::api(Method::PUT, "/v1/machines/vole/files?path=/tmp/go");
+    until("the agent is stopped", async || {
+        drop(impatient.send(&go).await);
+        succeeds(&mut lab.cli("logs vole")).await.contains("halted")
+    })
+    .await;
 
     let socket = begin(&client, "DELETE /v1/machines/vole/files?path=a", "Host: api\r\n\r\n").await;
     let logged = |rest: &str| {
@@ -97,6 +107,7 @@ async fn an_agents_long_messages_are_charged_and_its_long_errors_are_cut_short()
     let lab = Lab::with_linux(1).await;
     lab.create_linux("vole", "--idle-timeout-ms 0").await;
     let (client, program) = (lab.client(0), include_str!("../../sdks/hostile_agent.py"));
+    lab.sh("vole", "true").await;
     let late = format!("import time; time.sleep(1)\n{program}");
     let replace = exec(json!({"argv": ["python3", "-c", late], "user": "root", "detach": true}));
     drop(client.send(&replace).await);
