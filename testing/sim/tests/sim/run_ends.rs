@@ -141,6 +141,12 @@ async fn with_doomed_write(world: &World) -> Name {
     machine
 }
 
+async fn refusal_of_move(host: &Arc<Host>, machine: &Name) -> Option<Code> {
+    let (node, name) = (host.node().expect("it has started"), machine.clone());
+    let moving = async move { node.move_machine((&name).into()).await };
+    host.process.run(moving).await.expect("it lives").err().map(|it| it.code)
+}
+
 async fn assert_has_gone_back(host: &Arc<Host>, machine: &Name) {
     let shown = status(host, machine).await;
     assert!(
@@ -159,16 +165,25 @@ fn a_move_a_reboot_or_a_delete_whose_last_save_fails_says_that_the_machine_went_
             let other = owner_and_others(world, &machine).1.remove(0);
             let refusal = match &ask {
                 Some(ask) => code(&world.call(ask.clone().of(&machine)).await),
-                None => {
-                    let (node, name) = (other.node().expect("it has started"), machine.clone());
-                    let moving = async move { node.move_machine((&name).into()).await };
-                    other.process.run(moving).await.expect("it lives").err().map(|it| it.code)
-                }
+                None => refusal_of_move(&other, &machine).await,
             };
             assert_eq!(refusal, Some(Code::Interrupted), "{ask:?}");
             assert_has_gone_back(&other, &machine).await;
         });
     }
+}
+
+/// W3022.
+#[test]
+fn the_repeat_of_a_move_that_lost_state_is_told_so_and_the_next_one_is_made() {
+    scenario_times(3, hosts(2), async |world| {
+        let _lost = world.trouble(Trouble::Guest);
+        let machine = with_doomed_write(world).await;
+        let other = owner_and_others(world, &machine).1.remove(0);
+        for outcome in [Some(Code::Interrupted), Some(Code::EpochMismatch), None] {
+            assert_eq!(refusal_of_move(&other, &machine).await, outcome);
+        }
+    });
 }
 
 /// W3022.

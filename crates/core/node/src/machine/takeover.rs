@@ -178,9 +178,7 @@ impl ActorContext {
                 let position = machine.birth.position;
                 machines.fence.sweep_later(Intent { log: log.name().clone(), position });
             }
-            let suspended_in = last.is_suspended().then_some(writer.last().epoch);
-            self.status.update(|it| it.suspended_in = suspended_in);
-            self.tell_of_takeover(machine, writer.last(), may_have_lost);
+            self.tell_of_takeover(last, writer.last(), may_have_lost);
         }
         let is_rescued =
             machine.owner.as_ref().is_some_and(|it| it.host != self.lease.incarnation().host);
@@ -216,8 +214,10 @@ impl ActorContext {
         }
     }
 
-    fn tell_of_takeover(&self, before: &Machine, claim: &Record, may_have_lost: bool) {
-        let how = if before.owner.is_some() { "rescue" } else { "move" };
+    fn tell_of_takeover(&self, last: &Record, claim: &Record, may_have_lost: bool) {
+        self.status.update(|it| it.suspended_in = last.is_suspended().then_some(claim.epoch));
+        let had_owner = last.machine().is_some_and(|it| it.owner.is_some());
+        let how = if had_owner { "rescue" } else { "move" };
         metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
         tracing::info!(machine = %self.name, epoch = %claim.epoch, how, "took over");
         let kind = if may_have_lost { EventKind::FailedOver } else { EventKind::Moved };

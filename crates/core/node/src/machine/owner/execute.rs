@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow::Continue;
 
+use roost_fence::record::Record;
 use roost_types::Code;
 
 use super::roll_back::Loss;
@@ -12,6 +13,7 @@ use crate::machine::disposition::Kind;
 use crate::machine::log_writer::{self, Contents, Edit, Reply};
 use crate::machine::message::{Envelope, Message, check_command};
 use crate::machine::phase::{End, SaveFor, WakeFor};
+use crate::machine::transfer::Arrival;
 use crate::tuning::routing::NETWORK_DELAY;
 
 /// Sends back a restore that came before this host had its machine or its checkpoint. Its checkpoint
@@ -47,7 +49,9 @@ impl Owner<'_> {
             Command::Expire => self.drop_expired(),
             Command::AwaitSuperseded { birth, epoch } => self.await_longer(birth, epoch),
             Command::Wake => return self.wake_for_call(reply).await,
-            Command::Release { .. } => return self.release_for(&command, by, reply).await,
+            Command::Release { .. } => {
+                return self.release_for(&command, envelope.preconditions.only, by, reply).await;
+            }
             Command::Restore { .. } | Command::Delete | Command::Reboot => {
                 unreachable!("it ends the guest")
             }
@@ -168,14 +172,18 @@ impl Owner<'_> {
         }
     }
 
-    /// Refuses a command whose edit the log writer would. An earlier change that is not durable may yet be
-    /// refused itself, so no refusal that rests on one is final.
+    /// Refuses a command whose edit the log writer would. An earlier change may have landed unheard, or may
+    /// never land. So the refusal is final only if it holds whichever of them have.
     fn check_edit(&self, command: &Command) -> Result<(), RouteError> {
         let name = &self.context.name;
-        if check_command(command, name, machine_of(&self.accepted())).is_ok() {
-            return Ok(());
+        let check = |record: &Record| check_command(command, name, machine_of(record));
+        let Err(refusal) = check(&self.accepted()) else { return Ok(()) };
+        // A superseded guest becomes a checkpoint by entries of its own.
+        let may_arrive =
+            refusal.code == Code::NotFound && !self.arrivals.iter().all(Arrival::is_over);
+        if !may_arrive && !self.log_writer.backlog.ever(|| self.record(), |it| check(it).is_ok()) {
+            return Err(RouteError::Failed(refusal));
         }
-        check_command(command, name, machine_of(&self.record())).map_err(RouteError::Failed)?;
         let why =
             format!("machine {name} is saving an earlier change that conflicts with this one");
         Err(RouteError::Later(Code::Unavailable.because(why)))

@@ -94,6 +94,8 @@ pub(super) struct Owner<'a> {
     synced_calls: VecDeque<(u64, Instant)>,
     /// The offer of the machine to a host that can resume its memory, if one has been made.
     offer: Option<Offer>,
+    /// When the operator's move last ended in a loss, until the next has been told so.
+    failed_move_at: Option<Instant>,
     /// When a client's pause last removed the timeout.
     timeout_dropped_at: Option<Instant>,
     volume_task: Option<Task>,
@@ -201,6 +203,7 @@ impl<'a> Owner<'a> {
             starts_cut_short: 0,
             synced_calls: VecDeque::new(),
             offer: None,
+            failed_move_at: None,
             timeout_dropped_at: None,
             volume_task: None,
             last_crash: None,
