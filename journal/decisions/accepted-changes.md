@@ -15,7 +15,7 @@ None of these was timed. They were judged by reading, and by the simulator.
 | Where the intended state is | A second record, which the owner changes as it accepts | It has to be reset whenever a job is cancelled or fails, and it doubles what a sleeping machine keeps. |
 | | The queued edits, applied to the last commit when asked | Chosen. An edit counts for exactly as long as its job lives, and an empty queue costs nothing. |
 | An edit that only a queued one rules out | Refuse it for good | The queued one can still be cancelled by a reboot, and the refusal would then have been wrong. |
-| | Have the router send it again | Chosen. It is refused once the last commit rules it out. |
+| | Have the router send it again | Chosen. It is refused once every state that the bucket may have rules it out. The first version looked only at the two ends, and the simulator found a 404 for a checkpoint that had landed unheard and was queued to be dropped. |
 | A long queue | Drop the changes whose callers have left | A timeout must still land, and callers who wait would fill 9 s of queue anyway. |
 | | Let changes of settings share an entry | Chosen. Flushes and checkpoints cannot share one, so a move also waits for a long queue before it stops its guest. |
 | The answer to a change that shared its entry | The settings just after that change | An answer carries a row, and hosts would learn two different rows with one stamp. |

@@ -78,6 +78,29 @@ fn a_change_that_an_earlier_one_rules_out_is_refused_only_once_that_is_durable()
     });
 }
 
+#[test]
+fn a_checkpoint_that_has_landed_unheard_and_is_to_be_dropped_is_not_said_to_be_missing() {
+    scenario_times(2, hosts(1), async |world| {
+        let machine = &populate(world, "m", 1, 60_000).await[0];
+        let late_answers = bucket(None, Symptom::Delayed(0, 800));
+        let _slow = world.break_bucket(BucketFault { spares_leases: true, ..late_answers });
+        let stored = || {
+            let oracle = world.oracle();
+            Some(
+                oracle.tail(&LogName::machine(machine))?.machine()?.checkpoints.first()?.id.clone(),
+            )
+        };
+        // The oracle judges each 404 by what the bucket had.
+        let drops = async {
+            assert!(world.until(seconds(5), || stored().is_some()).await);
+            let call = Ask::DropCheckpoint(stored().expect("it has landed")).of(machine);
+            join(world.call(call.clone()), world.call(call)).await
+        };
+        let (_, (first, second)) = join(world.call(Ask::Checkpoint.of(machine)), drops).await;
+        assert!([code(&first), code(&second)].contains(&Some(Code::NotFound)));
+    });
+}
+
 /// P3027.
 #[test]
 fn changes_that_come_faster_than_the_bucket_takes_entries_are_all_made_in_order() {

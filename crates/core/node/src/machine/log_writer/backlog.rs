@@ -18,6 +18,23 @@ pub(super) enum Change {
     DropCheckpoint(String),
 }
 
+impl Change {
+    fn apply(&self, record: &mut Arc<Record>) {
+        let Record { epoch, state: State::Machine(machine), .. } = Arc::make_mut(record) else {
+            unreachable!("an owner's record holds a machine")
+        };
+        match self {
+            Self::Update(update) => drop(apply_update(update, machine, 0)),
+            Self::Checkpoint(id) if checkpoint(machine, id).is_ok() => {}
+            Self::Checkpoint(id) => {
+                let empty = Checkpoint::new(id.clone(), 0, *epoch, Snapshot::default());
+                machine.checkpoints.push(empty);
+            }
+            Self::DropCheckpoint(id) => machine.checkpoints.retain(|it| it.id != *id),
+        }
+    }
+}
+
 /// Oldest first. Each job keeps its own change alive, until it has been written or refused.
 #[derive(Default)]
 pub struct Backlog(Mutex<Vec<Weak<Change>>>);
@@ -46,22 +63,22 @@ impl Backlog {
     /// That commit is read second, so a change that lands meanwhile is made twice, which does no harm.
     pub fn over(&self, last_commit: impl FnOnce() -> Arc<Record>) -> Arc<Record> {
         let (changes, mut record) = (self.changes(), last_commit());
-        for change in changes {
-            let Record { epoch, state: State::Machine(machine), .. } = Arc::make_mut(&mut record)
-            else {
-                unreachable!("an owner's record holds a machine")
-            };
-            match &*change {
-                Change::Update(update) => drop(apply_update(update, machine, 0)),
-                Change::Checkpoint(id) if checkpoint(machine, id).is_ok() => {}
-                Change::Checkpoint(id) => {
-                    let empty = Checkpoint::new(id.clone(), 0, *epoch, Snapshot::default());
-                    machine.checkpoints.push(empty);
-                }
-                Change::DropCheckpoint(id) => machine.checkpoints.retain(|it| it.id != *id),
-            }
-        }
+        changes.iter().for_each(|change| change.apply(&mut record));
         record
+    }
+
+    /// Whether something `holds` of the `last_commit`, or after any of these changes. The bucket may have any of those.
+    pub fn ever(
+        &self,
+        last_commit: impl FnOnce() -> Arc<Record>,
+        holds: impl Fn(&Record) -> bool,
+    ) -> bool {
+        let (changes, mut record) = (self.changes(), last_commit());
+        holds(&record)
+            || changes.iter().any(|change| {
+                change.apply(&mut record);
+                holds(&record)
+            })
     }
 
     /// Whether the checkpoint `id` is to be dropped, even if another is then made under that id.

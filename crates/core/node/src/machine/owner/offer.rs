@@ -3,18 +3,22 @@
 //! A host takes such a machine only while it knows of no better one, as when it is among the first
 //! of a fleet to start. By the time that the machine is asked for, there may be one.
 
+use std::ops::ControlFlow::Continue;
 use std::sync::{Arc, OnceLock};
 
 use roost_gossip::Member;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, IncarnationId, Instant, Name};
+use roost_types::{Code, Epoch, IncarnationId, Instant, Name};
 
+use super::execute::answer;
 use super::{Owner, Step};
 use crate::calls::{Answer, Call, Command, Report, RouteError};
 use crate::machine::log_writer::Reply;
 use crate::machine::table::Machines;
 use crate::ranking::Ranking;
-use crate::tuning::machine::{FAILED_OFFER_COUNTS_FOR, OFFER_INTERVAL, OFFERS_BEFORE_BOOT};
+use crate::tuning::machine::{
+    FAILED_OFFER_COUNTS_FOR, MOVE_REPEATED_WITHIN, OFFER_INTERVAL, OFFERS_BEFORE_BOOT,
+};
 
 /// An offer that runs beside the actor, which must be free to release the machine.
 pub(super) struct Offer {
@@ -27,6 +31,7 @@ impl Owner<'_> {
     pub(super) async fn release_for(
         &mut self,
         command: &Command,
+        if_epoch: Option<Epoch>,
         by: Instant,
         reply: Reply<Report>,
     ) -> Step {
@@ -34,9 +39,26 @@ impl Owner<'_> {
         let is_operators = matches!(command, Command::Release { even_if_awake: true })
             && !machines.is_draining()
             && machines.moves.heir_of(&name).is_none();
+        // A client repeats a call that got 502, and would take this one's success for that of the first.
+        let is_repeat = self
+            .failed_move_at
+            .take_if(|_| is_operators)
+            .is_some_and(|at| self.env.now() < at + MOVE_REPEATED_WITHIN);
+        let epoch = self.ownership.epoch();
+        if is_repeat && if_epoch.is_none() {
+            let why = format!(
+                "machine {name} could not be saved for its last move, and has gone back to saved state in \
+                 epoch {epoch}. Call again to move it as it is now"
+            );
+            return answer(reply, Err(RouteError::Failed(Code::EpochMismatch.because(why))));
+        }
         let heir = is_operators.then(|| best_other_taker(&machines, &name)).flatten();
         let _promise = heir.map(|heir| machines.moves.promise(&name, heir));
-        self.release(by, reply).await
+        self.release(by, reply).await?;
+        if is_operators && self.ownership.epoch() != epoch {
+            self.failed_move_at = Some(self.env.now());
+        }
+        Continue(())
     }
 
     /// Puts a wake off while a host that can resume the memory may yet take the machine.
