@@ -1,7 +1,7 @@
 //! Telling every host that a secret has changed, so that none goes on using what it remembers.
 //!
-//! The news is only a count for each group of secrets. A host that has no lease is not told. It runs no guest
-//! until it has a new one, and then trusts nothing that it read before.
+//! The news is only a count for each group of secrets. A host that has no lease is not told. It sets no guest's
+//! headers until it has a new one, and then trusts nothing that it read before.
 
 use std::sync::atomic::Ordering::SeqCst;
 

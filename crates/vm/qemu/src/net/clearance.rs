@@ -5,11 +5,15 @@
 
 use std::io;
 use std::net::SocketAddrV4;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use http::HeaderMap;
 use parking_lot::Mutex;
 use roost_driver::panics::contain;
 use roost_types::egress::{Domain, Egress};
+use roost_types::{Code, Error};
 
 use super::claim::{Claim, ClaimReader};
 use super::ethernet::NAME_SERVER;
@@ -33,6 +37,17 @@ struct State {
     /// What was last found to be in order.
     passed: Option<(Arc<Egress>, Claim)>,
     is_intercepted: bool,
+    headers: Option<Box<SetHeaders>>,
+}
+
+/// Each header that the host has changed in a request to `name`, as the guest last gave it and as it was set.
+#[derive(Clone)]
+struct SetHeaders {
+    name: Domain,
+    /// Other rules begin the record afresh, which bounds it.
+    rules: Option<Arc<Egress>>,
+    given: HeaderMap,
+    set: HeaderMap,
 }
 
 impl Clearance {
@@ -78,12 +93,57 @@ impl Clearance {
     pub async fn cleared(&self) -> io::Result<()> {
         loop {
             self.check().await?;
-            if !self.outlet.gate.cleared().await {
+            let mut gate = pin!(self.outlet.gate.cleared());
+            let at_once = gate.as_mut().now_or_never();
+            if !(if let Some(is_clear) = at_once { is_clear } else { gate.await }) {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            if self.unjudged().is_none() {
-                return Ok(());
+            let headers = at_once.is_none().then(|| self.state.lock().headers.clone()).flatten();
+            match headers {
+                Some(headers) => Box::pin(self.judge_headers(&headers)).await?,
+                None if self.unjudged().is_none() => return Ok(()),
+                None => {}
             }
+        }
+    }
+
+    /// The headers that a request to `name` is to leave with. They are set only once it could leave,
+    /// because a host without a live lease is not told when a secret changes.
+    pub async fn set_headers(&self, name: &Domain, given: &HeaderMap) -> Result<HeaderMap, Error> {
+        if !self.outlet.gate.cleared().await {
+            return Err(Code::Unavailable.because("this guest may no longer send anything"));
+        }
+        let set = self.fill(name, given.clone()).await?;
+        let (rules, mut state) = (self.outlet.gate.rules(), self.state.lock());
+        state.headers.take_if(|kept| kept.rules != rules);
+        let (name, none) = (name.clone(), HeaderMap::new);
+        let new = || Box::new(SetHeaders { name, rules, given: none(), set: none() });
+        let kept = state.headers.get_or_insert_with(new);
+        for (header, value) in
+            set.iter().filter(|it| !given.get_all(it.0).iter().any(|v| v == it.1))
+        {
+            kept.set.insert(header, value.clone());
+            match given.get(header) {
+                Some(value) => kept.given.insert(header, value.clone()),
+                None => kept.given.remove(header),
+            };
+        }
+        Ok(set)
+    }
+
+    async fn fill(&self, name: &Domain, mut headers: HeaderMap) -> Result<HeaderMap, Error> {
+        let Outlet { gate, policy, .. } = &*self.outlet;
+        let (secrets, rules) = (policy.secrets().await, gate.rules().unwrap_or_default());
+        secrets.set_headers(gate.project(), &rules, name, &mut headers).await.map(|()| headers)
+    }
+
+    /// Bytes that have waited may hold these headers, so this fails unless they would still be set.
+    async fn judge_headers(&self, headers: &SetHeaders) -> io::Result<()> {
+        let now = self.fill(&headers.name, headers.given.clone()).await;
+        let now = now.map_err(|why| self.refuse(why))?;
+        match headers.set.iter().all(|(header, value)| now.get(header) == Some(value)) {
+            true => Ok(()),
+            false => Err(self.refuse("its headers changed while it was held back")),
         }
     }
 
@@ -156,3 +216,6 @@ impl Clearance {
         names.iter().any(fits)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -24,6 +24,11 @@ pub struct Outlet {
     pub console: Console,
 }
 
+enum Allowed<'a> {
+    WholeQuery,
+    Only(&'a Question),
+}
+
 impl Outlet {
     pub fn new(policy: Arc<Policy>, gate: Arc<dyn Gate>, console: Console) -> Arc<Self> {
         Arc::new(Self { policy, gate, console, addresses: AddressBook::default() })
@@ -46,26 +51,47 @@ impl Outlet {
     /// The answer to a guest's query. If there is none in time, the guest asks again.
     pub async fn answer(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {
         let answering = async {
+            let question = Question::of(query);
+            // Only what may leave waits for the gate, which takes it that the machine has been seen.
+            if self.judge(question.as_ref()).is_none() {
+                return Some(names::refusal(query));
+            }
             self.gate.cleared().await.then_some(())?;
-            Some(self.ask(query, transport).await.unwrap_or_else(|| names::refusal(query)))
+            Some(
+                self.ask(query, question, transport).await.unwrap_or_else(|| names::refusal(query)),
+            )
         };
         timeout(RESOLVE_TIMEOUT, answering).await.ok()?
     }
 
-    async fn ask(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {
-        let (servers, question) = (&self.policy.name_servers, Question::of(query));
-        let limits = self.gate.rules().filter(|rules| !rules.allows_any_lookup());
-        let answer = match (limits, &question) {
+    /// What of a query may leave now, if anything.
+    fn judge<'a>(&self, question: Option<&'a Question>) -> Option<Allowed<'a>> {
+        match (self.gate.rules().filter(|rules| !rules.allows_any_lookup()), question) {
             // A machine that has just left this host has no rules here.
-            (None, _) if !self.gate.is_allowed() => return None,
-            (None, _) => lookups::forward(servers, query, transport).await.ok()?,
+            (None, _) => self.gate.is_allowed().then_some(Allowed::WholeQuery),
             (Some(rules), Some(question)) if rules.allows_domain(&question.name) => {
-                [&query[..2], &question.ask(servers, transport).await?[2..]].concat()
+                Some(Allowed::Only(question))
             }
             (Some(_), _) => {
-                let name = question.as_ref().map_or("a malformed look-up", |it| it.name.as_str());
+                let name = question.map_or("a malformed look-up", |it| it.name.as_str());
                 self.note_refusal(name, NOT_ALLOWED);
-                return None;
+                None
+            }
+        }
+    }
+
+    /// The rules may have changed while the query waited, so it is judged again.
+    async fn ask(
+        &self,
+        query: &[u8],
+        question: Option<Question>,
+        by: Transport,
+    ) -> Option<Vec<u8>> {
+        let servers = &self.policy.name_servers;
+        let answer = match self.judge(question.as_ref())? {
+            Allowed::WholeQuery => lookups::forward(servers, query, by).await.ok()?,
+            Allowed::Only(question) => {
+                [&query[..2], &question.ask(servers, by).await?[2..]].concat()
             }
         };
         question.inspect(|it| self.addresses.learn(&it.name, &answer));

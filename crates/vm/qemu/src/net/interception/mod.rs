@@ -142,10 +142,8 @@ impl Interception {
 
     /// Gives its headers to a request that has passed [`request::check`].
     async fn set_headers(&self, fields: &mut Vec<Field>) -> Result<(), Error> {
-        let (outlet, given) = (&self.clearance.outlet, request::to_map(fields)?);
-        let (project, rules) = (outlet.gate.project(), outlet.gate.rules().unwrap_or_default());
-        let mut set = given.clone();
-        outlet.policy.secrets().await.set_headers(project, &rules, &self.name, &mut set).await?;
+        let given = request::to_map(fields)?;
+        let set = self.clearance.set_headers(&self.name, &given).await?;
         request::apply(fields, &given, &set);
         Ok(())
     }
