@@ -20,7 +20,7 @@
 //!
 //! [`witnesses`] stands apart. It models one lease with its witnesses and its ride-out, which the
 //! leases above leave out. So does [`volume_copies`], in which a fork and its volume are born together,
-//! [`projects`], in which a project is deleted under its calls,
+//! [`projects`], in which a project is deleted under its calls, [`relays`], in which hosts reach the bucket through each other,
 //! and [`lease_keys`], which models where leases are kept during an upgrade.
 
 mod bucket;
@@ -31,6 +31,7 @@ pub mod projects;
 mod promise;
 #[allow(missing_docs, reason = "roost_fence::record explains each field")]
 mod record;
+pub mod relays;
 mod safeguard;
 pub mod volume_copies;
 pub mod witnesses;
