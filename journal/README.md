@@ -17,7 +17,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 
 | Subject | Entries |
 | --- | --- |
-| who owns a machine | [the fence](decisions/fence.md), [a head or a log](decisions/fence-head-or-log.md), [the lease](decisions/lease.md), [witnesses](decisions/witnesses.md), [the default ride-out](decisions/default-ride-out.md), [relaying](decisions/relaying.md), [resigning](decisions/resigning.md), [leaving](decisions/leaving.md), [restarts](decisions/restarts.md), [paced moves](decisions/paced-moves.md), [restarting in place](decisions/restarting-in-place.md), [starved hosts](decisions/starved-hosts.md), [slow computers](decisions/slow-computers.md), [what a takeover rests on](decisions/takeover-proof.md), [rescue](decisions/rescue.md), [the second claim](decisions/second-claim.md), [absent hosts](decisions/absent-hosts.md), [losing many hosts](decisions/losing-many.md), [zones](decisions/zones.md), [unclaimed sleepers](decisions/unclaimed-sleepers.md), [schedules](decisions/schedules.md), [reasons to run](decisions/reasons-to-run.md), [deadlines](decisions/deadlines.md), [routing](decisions/routing.md), [holding or refusing](decisions/holding-or-refusing.md), [lingering](decisions/lingering.md), [private connections](decisions/private-connections.md), [superseded guests](decisions/superseded-guests.md) |
+| who owns a machine | [the fence](decisions/fence.md), [a head or a log](decisions/fence-head-or-log.md), [the lease](decisions/lease.md), [witnesses](decisions/witnesses.md), [the default ride-out](decisions/default-ride-out.md), [relaying](decisions/relaying.md), [a way to renew](decisions/a-way-to-renew.md), [resigning](decisions/resigning.md), [leaving](decisions/leaving.md), [restarts](decisions/restarts.md), [paced moves](decisions/paced-moves.md), [restarting in place](decisions/restarting-in-place.md), [starved hosts](decisions/starved-hosts.md), [slow computers](decisions/slow-computers.md), [what a takeover rests on](decisions/takeover-proof.md), [rescue](decisions/rescue.md), [the second claim](decisions/second-claim.md), [absent hosts](decisions/absent-hosts.md), [losing many hosts](decisions/losing-many.md), [zones](decisions/zones.md), [unclaimed sleepers](decisions/unclaimed-sleepers.md), [schedules](decisions/schedules.md), [reasons to run](decisions/reasons-to-run.md), [deadlines](decisions/deadlines.md), [routing](decisions/routing.md), [holding or refusing](decisions/holding-or-refusing.md), [lingering](decisions/lingering.md), [private connections](decisions/private-connections.md), [superseded guests](decisions/superseded-guests.md) |
 | what hosts tell each other | [membership](decisions/membership.md), [replication](decisions/replication.md), [the reconciler](decisions/reconciler.md), [the peer transport](decisions/peer-transport.md), [fewer connections](decisions/fewer-connections.md), [gossip in a mass failover](decisions/gossip-floods.md), [lists by label](decisions/lists.md), [large replicas](decisions/large-replicas.md), [thousands of hosts](decisions/thousands-of-hosts.md), [reasons to list](decisions/reasons-to-list.md), [marking a delete](decisions/marked-intent-records.md) |
 | what is stored | [the chunk layout](decisions/chunk-layout.md), [a Linux machine's sleeps](decisions/linux-sleeps.md), [the cache](decisions/cache.md), [keeping the cache](decisions/kept-cache.md), [collection and forks](decisions/collection.md), [forks with volumes](decisions/forks-with-volumes.md), [sets of forks](decisions/sets-of-forks.md), [erasing a deleted machine](decisions/redaction.md), [compression](decisions/compression.md), [damage](decisions/damage.md), [backups](decisions/backups.md), [restoring a whole fleet](decisions/whole-restores.md), [patches](decisions/patches.md) |
 | the bucket | [the limiter](decisions/limiter.md), [backing off by folder](decisions/backing-off.md), [its distance](decisions/bucket-distance.md), [uploads](decisions/uploads.md), [prefetching](decisions/prefetch.md), [chunks from other hosts](decisions/shared-packs.md), [a host's budget](decisions/bucket-budget.md), [mass recovery](decisions/mass-recovery.md), [a wipe at the peak](decisions/wipe-at-peak.md), [the data path in an outage](decisions/riding-out.md), [volume writes](decisions/volume-writes.md), [checksums on uploads](decisions/upload-checksums.md), [its keys](decisions/bucket-keys.md), [the local server](decisions/bucket-server.md), [its full disk](decisions/full-bucket.md) |

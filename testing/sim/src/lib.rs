@@ -166,7 +166,7 @@ pub fn simulate_fleet(seed: u64, overrides: Overrides, removed: Option<Safeguard
 }
 
 fn simulate_leases(chance: Chance, setup: Setup) -> Outcome {
-    let nemesis = nemesis::Nemesis::against_leases(&chance);
+    let nemesis = nemesis::Nemesis::against_leases(&chance, &setup);
     World::run(chance, setup, async |world| {
         tracing::info!(setup = ?world.setup, ?nemesis, "the plan");
         world.gather().await;

@@ -13,10 +13,13 @@ use crate::client::Failure;
 use crate::link::{NarrowLink, Queue};
 use crate::network::NetworkFault;
 use crate::oracle::Trouble;
-use crate::world::{Host, Setup, World, ways};
+use crate::world::{Fault, Host, Setup, World, ways};
 
 /// How many hosts may join a fleet, beyond those that it began with.
 const MAX_JOINED_HOSTS: usize = 4;
+
+/// In a fleet of this size most hosts are no candidates to witness any one lease.
+const LARGE_FLEET: usize = 18;
 
 /// For how long links stay narrow after the last call, so that its flush falls due meanwhile.
 const NARROW_AFTER_CALLS: Duration = Duration::from_secs(65);
@@ -42,6 +45,9 @@ enum FaultKind {
     BucketAway,
     BucketFlaky,
     BucketSlow,
+    UnevenOutage,
+    LostRoute,
+    Deafness,
     UnlistedLeases,
     Cache,
     CrashGuest,
@@ -93,12 +99,17 @@ impl Nemesis {
     }
 
     /// Only the faults that may cost a lease, so close together that they overlap.
-    pub fn against_leases(chance: &Chance) -> Self {
+    pub fn against_leases(chance: &Chance, setup: &Setup) -> Self {
         let of_the_bucket = [FaultKind::BucketAway, FaultKind::BucketFlaky, FaultKind::BucketSlow];
         let others = [FaultKind::Pause, FaultKind::Partial, FaultKind::OneWay, FaultKind::Lossy];
         let of_the_bucket = of_the_bucket.map(|kind| (kind, chance.one_of([1, 4, 12])));
         let others = others.map(|kind| (kind, chance.one_of([0, 0, 0, 2])));
-        Self { mix: [&of_the_bucket[..], &others].concat(), gap_ms: chance.one_of([2000, 6000]) }
+        let mut mix = [&of_the_bucket[..], &others].concat();
+        if setup.hosts >= LARGE_FLEET {
+            let of_reach = [FaultKind::UnevenOutage, FaultKind::LostRoute, FaultKind::Deafness];
+            mix.extend(of_reach.map(|kind| (kind, chance.one_of([1, 4, 12]))));
+        }
+        Self { mix, gap_ms: chance.one_of([2000, 6000]) }
     }
 
     /// Injects faults until `end`, and returns once every fault is over.
@@ -172,6 +183,8 @@ impl Injector<'_> {
                 }
             }
             FaultKind::BucketSlow => self.hold(world.break_bucket(self.slow_bucket(&host))).await,
+            FaultKind::UnevenOutage => self.end_outage_first_for(&host).await,
+            FaultKind::LostRoute | FaultKind::Deafness => self.cut_off(kind, &host).await,
             FaultKind::UnlistedLeases => {
                 *world.unlisted_lease_percent.lock() = chance.within(5..50);
                 self.hold(()).await;
@@ -236,6 +249,40 @@ impl Injector<'_> {
     async fn hold<T>(&self, fault: T) {
         self.world.executor.sleep(self.length()).await;
         drop(fault);
+    }
+
+    fn lose_bucket(&self, host: &Host) -> Fault {
+        let symptom = self.chance.one_of([Symptom::Refused, Symptom::Swallowed]);
+        let process = Some(host.process.id());
+        self.world.break_bucket(BucketFault {
+            process,
+            percent: 100,
+            spares_leases: false,
+            symptom,
+        })
+    }
+
+    async fn end_outage_first_for(&self, first: &Host) {
+        let rest = self.world.hosts().into_iter().filter(|it| it.address() != first.address());
+        let for_the_rest = Vec::from_iter(rest.map(|it| self.lose_bucket(&it)));
+        if self.chance.percent(50) {
+            self.hold(self.lose_bucket(first)).await;
+        }
+        self.hold(for_the_rest).await;
+    }
+
+    /// `host` loses the bucket. It keeps a few of its peers, or else it can only send to them.
+    async fn cut_off(&self, kind: FaultKind, host: &Arc<Host>) {
+        let (alone, mut peers) = (std::slice::from_ref(host), self.world.hosts());
+        peers.retain(|it| it.address() != host.address());
+        let cut = match kind {
+            FaultKind::Deafness => ways(&peers, alone),
+            _ => {
+                peers.retain(|_| self.chance.percent(90));
+                [ways(&peers, alone), ways(alone, &peers)].concat()
+            }
+        };
+        self.hold((self.lose_bucket(host), self.world.break_network(NetworkFault::Cut(cut)))).await;
     }
 
     async fn kill(&self, host: &Arc<Host>) {

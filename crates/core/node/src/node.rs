@@ -122,7 +122,11 @@ impl Node {
             }
             local.machines.revive_dormant();
 
-            let (lease, watched) = take_lease(&self.host.config, &self.host.parts).await;
+            let (lease, watched) = tokio::select! {
+                biased;
+                taken = take_lease(&self.host.config, &self.host.parts) => taken,
+                never = local.lease.keep_relay() => match never {},
+            };
             self.host.gossip.begin_incarnation(lease.incarnation().clone());
             self.host.gossip.announce_ended(local.id());
             let next = LocalIncarnation::new(self.host.clone(), lease, Some(&local));

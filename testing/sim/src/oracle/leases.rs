@@ -20,6 +20,8 @@ const AFTERMATH: Duration = Duration::from_secs(10);
 const COST_OF_A_FAILURE: Duration = Duration::from_secs(1);
 /// What it needs for calls that nothing hinders, and for the error of its clock.
 const SLACK: Duration = Duration::from_millis(400);
+/// Within this time two hosts that nothing hinders know of each other.
+const MEETING_TIME: Duration = Duration::from_secs(3);
 
 /// How the bucket has let down a call on a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,13 +193,11 @@ impl Oracle {
         cost + SLACK >= had || is_starved && !cost.is_zero()
     }
 
-    /// Whether one of this version's witnesses could have relayed the holder's writes all the while.
+    /// Whether some peer could have relayed the holder's writes all the while. That is a healthy one of
+    /// this version's witnesses, or any healthy peer that it had met and that no fault of the network touched.
     fn had_relay(&self, lease: &Seen) -> bool {
         let since = lease.changed_at.saturating_sub(AFTERMATH);
-        let is_for_all = |it| {
-            matches!(it, Trouble::Network | Trouble::Bucket(None))
-                || it == Trouble::Starved(lease.holder)
-        };
+        let had = |trouble| self.troubles.any_since(since, |it| it == trouble);
         let is_healthy = |peer: &Seen| {
             let hindered = self.hindered_lease_calls.get(&peer.holder).and_then(|it| it.last());
             peer.state == LeaseState::Held
@@ -205,9 +205,17 @@ impl Oracle {
                 && hindered.is_none_or(|(sent, _)| *sent < since)
                 && !self.troubles.any_since(since, |it| it.host() == Some(peer.holder))
         };
+        let met_by = self.troubles.first_began(Trouble::Network).min(lease.changed_at);
+        let is_in_reach = |peer: &&Seen| {
+            peer.holder != lease.holder
+                && peer.began_at.max(lease.began_at) + MEETING_TIME <= met_by
+                && !had(Trouble::Unheard(peer.holder))
+        };
         self.has_relays
-            && !self.troubles.any_since(since, is_for_all)
-            && self.witnesses_of(lease).any(is_healthy)
+            && !had(Trouble::Bucket(None))
+            && !had(Trouble::Starved(lease.holder))
+            && (!had(Trouble::Network) && self.witnesses_of(lease).any(is_healthy)
+                || self.leases.values().filter(is_in_reach).any(is_healthy))
     }
 
     fn witnesses_of<'a>(&'a self, lease: &'a Seen) -> impl Iterator<Item = &'a Seen> {

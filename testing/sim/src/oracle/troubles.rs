@@ -65,6 +65,7 @@ impl Trouble {
 pub struct Troubles {
     begun: u64,
     present: BTreeMap<u64, Trouble>,
+    first_began: BTreeMap<Trouble, Duration>,
     last_ended: BTreeMap<Trouble, Duration>,
     /// Each pause and each kill, and when it lasted.
     stops: BTreeMap<u64, (ProcessId, Range<Duration>)>,
@@ -77,6 +78,7 @@ impl Troubles {
             self.stops.insert(self.begun, (host, now..Duration::MAX));
         }
         self.present.insert(self.begun, trouble);
+        self.first_began.entry(trouble).or_insert(now);
         self.begun
     }
 
@@ -104,6 +106,11 @@ impl Troubles {
     pub fn any_since(&self, since: Duration, counts: impl Fn(Trouble) -> bool) -> bool {
         let past = self.last_ended.iter().filter(|(_, ended)| **ended >= since);
         self.present.values().chain(past.map(|(trouble, _)| trouble)).any(|it| counts(*it))
+    }
+
+    /// When `trouble` first began, or else the end of time.
+    pub fn first_began(&self, trouble: Trouble) -> Duration {
+        self.first_began.get(&trouble).copied().unwrap_or(Duration::MAX)
     }
 
     pub fn was_killed(&self, process: ProcessId) -> bool {

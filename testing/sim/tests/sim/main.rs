@@ -70,6 +70,7 @@ mod usage;
 mod volume_forks;
 mod waiting;
 mod warm_moves;
+mod ways_to_renew;
 mod webhooks;
 mod witnesses;
 mod zones;

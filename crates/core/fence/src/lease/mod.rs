@@ -33,7 +33,7 @@ use crate::tuning::{CLAIM_ATTEMPTS, MAX_RECORDED_RIDE_OUT};
 use crate::wakes::Wake;
 use crate::{Fence, FenceError, json};
 
-pub use self::holder::{Candidate, Grant, Heartbeat};
+pub use self::holder::{Beat, Candidate, Grant, Heartbeat};
 pub use self::key::{Layout, PREFIX, holder_at};
 pub use self::own::{Lease, Renewals};
 pub use self::ride_out::RideOut;
@@ -80,7 +80,7 @@ pub struct LeaseRecord {
     pub is_last: bool,
     /// When it was ended, by the bucket's clock. An earlier build does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    ended_unix_ms: Option<u64>,
+    pub ended_unix_ms: Option<u64>,
     /// Whether its holder ended it with every event delivered to its webhooks, or else left in the bucket.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) owes_no_events: bool,

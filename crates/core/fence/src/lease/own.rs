@@ -3,6 +3,7 @@
 mod renewal;
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,14 +11,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_store::Bucket;
-use roost_types::{Env, Incarnation, Instant, Safeguard};
+use roost_store::{Bucket, Class, Part};
+use roost_types::{Env, Incarnation, IncarnationId, Instant, Safeguard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::holder::{Candidate, Grant, Heartbeat, Holder};
+use super::holder::{Beat, Candidate, Grant, Holder};
 use super::probes::Probes;
-use super::{Group, LeaseVersion, RideOut};
+use super::{Group, Layout, LeaseVersion, RideOut};
 use crate::Fence;
 use crate::tuning::{
     COMMIT_STALL_CHECK_INTERVAL, GRANT_OVERDUE, HEARTBEAT_INTERVAL, MAX_COMMIT_STALL_CHECKS,
@@ -226,6 +227,21 @@ impl Lease {
         self.0.over.cancelled().await;
     }
 
+    /// Keeps a way to the bucket open through a peer, while this host takes the lease after this one.
+    /// Otherwise only renewals do that.
+    pub async fn keep_relay(&self) -> Infallible {
+        let (env, bucket) = (&self.0.env, self.0.bucket.for_own_lease());
+        loop {
+            if bucket.doubles_renewals() {
+                // Any answer will do, and that there is no such lease is the shortest.
+                let (bucket, key) = (bucket.clone(), Layout::Flat.key(IncarnationId(0)));
+                let read = async move { drop(bucket.get(&key, Part::Whole, Class::Lease).await) };
+                env.liveness().spawn(read);
+            }
+            env.sleep(PROBE_INTERVAL).await;
+        }
+    }
+
     /// Stops answering, and then marks the lease as ended so that nobody has to wait out its term.
     ///
     /// Once this returns the incarnation's machines are free to take.
@@ -309,7 +325,7 @@ impl Lease {
 /// What is done on the liveness thread.
 impl Lease {
     /// The heartbeats to send now. Ask for them after each [`Lease::heartbeats_are_due`].
-    pub fn heartbeats(&self) -> Vec<(SocketAddr, Heartbeat)> {
+    pub fn heartbeats(&self) -> Vec<(SocketAddr, Beat)> {
         if self.is_stalled() {
             return Vec::new();
         }
@@ -319,7 +335,8 @@ impl Lease {
             state.has_news = true;
             self.0.write_is_wanted.notify_one();
         }
-        state.holder.heartbeats(self.0.env.now())
+        let heartbeats = state.holder.heartbeats(self.0.env.now());
+        heartbeats.into_iter().map(|(to, heartbeat)| (to, state.holder.beat(heartbeat))).collect()
     }
 
     /// Waits for one interval, or until the lease has been written. A witness can count a version's
@@ -341,6 +358,11 @@ impl Lease {
     /// Takes in the answer to a heartbeat.
     pub fn on_grant(&self, grant: Grant) {
         self.update(|state| state.holder.on_grant(grant));
+    }
+
+    /// Takes in the answer to a ping.
+    pub fn on_pong(&self) {
+        self.0.state.lock().holder.on_pong();
     }
 
     /// Shows `group` in the lease. A group is written at once, and its absence with the next
@@ -366,6 +388,11 @@ impl Lease {
     /// For how long the bucket is known to have taken this host's writes. None if the last failed.
     pub(crate) fn bucket_well_for(&self) -> Option<Duration> {
         self.0.state.lock().probes.well_for(self.0.env.now())
+    }
+
+    /// For how long this host would have relayed a peer's renewals, for all that its own writes show.
+    pub(crate) fn willing_to_relay_for(&self) -> Duration {
+        self.0.state.lock().probes.direct_for(self.0.env.now())
     }
 
     /// For how long it has lost none of them, though it may be slow.

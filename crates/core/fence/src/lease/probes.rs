@@ -1,7 +1,8 @@
 //! Since when the bucket has taken this host's writes of its lease. No I/O.
 //!
 //! An outage makes every lease look silent. So a watcher ends one only after a whole term in which
-//! it could write its own (`ProbeWithWrites` in the model), and the holder therefore could too.
+//! it could write its own (`ProbeWithWrites` in the model), and the holder therefore could too. Writes that
+//! a peer has relayed show less, since the holder may not reach that peer.
 
 use std::time::Duration;
 
@@ -21,13 +22,16 @@ pub(super) struct Probes {
     steady: (Instant, Instant),
     /// How long the last of them took.
     latency: Duration,
+    /// When a write last landed while this host's own way was late.
+    indirect_at: Instant,
 }
 
 impl Probes {
     /// For a host whose first write has been acknowledged just `now`.
     pub fn new(now: Instant) -> Self {
         let (steady, latency) = ((now, now), Duration::ZERO);
-        Self { well_since: now, last_acknowledged: now, failing_since: None, steady, latency }
+        let (well_since, last_acknowledged, indirect_at) = (now, now, now);
+        Self { well_since, last_acknowledged, failing_since: None, steady, latency, indirect_at }
     }
 
     pub fn on_acknowledged(&mut self, sent: Instant, now: Instant) {
@@ -70,6 +74,16 @@ impl Probes {
 
     pub fn on_failed(&mut self, sent: Instant) {
         self.failing_since.get_or_insert(sent);
+    }
+
+    /// A write has landed, but this host's own way is late, and so it relays for nobody.
+    pub fn on_indirect(&mut self, now: Instant) {
+        self.indirect_at = now;
+    }
+
+    /// For how much of [`Probes::well_for`] its own way has been in time.
+    pub fn direct_for(&self, now: Instant) -> Duration {
+        self.well_for(now).unwrap_or_default().min(self.last_acknowledged - self.indirect_at)
     }
 
     /// For how long the bucket has been there without a break. None if the last write failed.

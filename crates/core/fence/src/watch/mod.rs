@@ -9,6 +9,7 @@ mod state;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -33,22 +34,26 @@ struct Shared {
     own: Lease,
     watches: Mutex<BTreeMap<IncarnationId, (Watch, Arc<Notify>)>>,
     knock: Box<dyn Fn(Incarnation) -> BoxFuture<'static, bool> + Send + Sync>,
+    offer: Box<dyn Fn(SocketAddr) + Send + Sync>,
     on_end: Box<dyn Fn(IncarnationId) + Send + Sync>,
 }
 
 impl Watches {
     /// The watches of the holder of `own`, which last until `env` is cancelled. `on_end` is told of
     /// each lease that they end or find ended, and is not called on the liveness thread. `knock` finds
-    /// out whether an incarnation's process may still be there, though it gets no CPU.
+    /// out whether an incarnation's process may still be there, though it gets no CPU. `offer` tells the
+    /// holder at an address of this host's way to the bucket.
     pub fn new(
         env: &Env,
         fence: Fence,
         own: Lease,
         knock: impl Fn(Incarnation) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+        offer: impl Fn(SocketAddr) + Send + Sync + 'static,
         on_end: impl Fn(IncarnationId) + Send + Sync + 'static,
     ) -> Self {
         let (liveness, knock, on_end) = (env.liveness(), Box::new(knock), Box::new(on_end));
-        Self(Arc::new(Shared { fence, liveness, own, watches: Mutex::default(), knock, on_end }))
+        let (watches, offer) = (Mutex::default(), Box::new(offer));
+        Self(Arc::new(Shared { fence, liveness, own, watches, knock, offer, on_end }))
     }
 
     /// Answers a heartbeat, whatever the state of this host's own lease. Otherwise one lapse during
@@ -134,9 +139,15 @@ impl Watches {
         // Late probes vouch for no term. Yet a bucket that stays slow must not keep a dead host's
         // lease for ever.
         let has_waited = watch.has_outwaited(own.bucket_steady_for(), own.bucket_latency(), now);
-        let step = watch.step(if has_waited { Some(TERM) } else { own.bucket_well_for() }, now);
+        let well_for = match watch.hears_holder(now) {
+            true => Some(own.willing_to_relay_for()),
+            false if has_waited => Some(TERM),
+            false => own.bucket_well_for(),
+        };
+        let step = watch.step(well_for, now);
         if watch.needs_probes(now) {
             own.probe_bucket();
+            watch.offer_is_due(now).inspect(|&holder| (self.0.offer)(holder));
         }
         if step == Step::Forget {
             watches.remove(&peer);

@@ -2,6 +2,7 @@
 //!
 //! The names in brackets are those of the rules in `testing/model/src/witnesses`.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use roost_types::{Incarnation, IncarnationId, Instant};
@@ -86,6 +87,7 @@ pub(super) struct Watch {
     /// When a knock last found its process gone.
     gone_at: Instant,
     next_knock: Instant,
+    next_offer: Instant,
 }
 
 impl Watch {
@@ -103,6 +105,7 @@ impl Watch {
             alive_at,
             gone_at: Instant::default(),
             next_knock: Instant::default(),
+            next_offer: Instant::default(),
         }
     }
 
@@ -222,7 +225,7 @@ impl Watch {
             self.runs_out_at().zip(well_for).filter(|_| self.read_at > Instant::default());
         let end_at = may_end.map(|(at, well_for)| at.max(now + TERM.saturating_sub(well_for)));
         // The first knock is over by the end of the term, so it delays no dead host's failover.
-        let waits_from = [self.starved_from(), self.relayed_from()].into_iter().flatten().min();
+        let waits_from = [self.starved_from(), self.delayed_from()].into_iter().flatten().min();
         let knock_at = waits_from.map(|at| (at - KNOCK_TIMEOUT).max(self.next_knock));
         let wait_until = |at: Instant| Step::Wait(knock_at.map_or(at, |knock_at| at.min(knock_at)));
         match (end_at, &self.seen) {
@@ -264,8 +267,8 @@ impl Watch {
         let (seen, since) = self.seen.as_ref()?;
         // That is for anyone (`ObserverAwaitsRideOut`). A witness need not wait so long.
         let ride_out_ends = *since + seen.record.ride_out();
-        let relayed_ends = self.relayed_from().map(|at| at + STARVED_WAIT);
-        let ride_out_ends = ride_out_ends.max(relayed_ends.unwrap_or_default());
+        let delayed_ends = self.delayed_from().map(|at| at + STARVED_WAIT);
+        let ride_out_ends = ride_out_ends.max(delayed_ends.unwrap_or_default());
         let term_ends = self.starved_from().map(|at| at + STARVED_WAIT);
         let term_ends = term_ends.or(self.silent_for_a_term_at());
         Some(term_ends.map_or(ride_out_ends, |at| at.min(ride_out_ends)))
@@ -279,11 +282,16 @@ impl Watch {
     }
 
     /// The same for the shortest ride-out, and a holder that may not know of the version which a peer
-    /// has written for it.
-    fn relayed_from(&self) -> Option<Instant> {
+    /// has written for it. Or for one that may be starved, and has recorded only a term because it
+    /// knew of no host that could end its lease.
+    fn delayed_from(&self) -> Option<Instant> {
         let (LeaseVersion { record, .. }, since) = self.seen.as_ref()?;
-        (record.is_relayed && record.state == LeaseState::Held && self.gone_at <= self.alive_at)
-            .then(|| *since + MAX_UNWITNESSED_RIDE_OUT)
+        let was_alone = record.witnesses.is_empty() && record.ride_out() == TERM;
+        let from = match record.is_relayed {
+            true => Some(*since + MAX_UNWITNESSED_RIDE_OUT),
+            false => (was_alone && record.may_starve).then_some(*since + TERM),
+        };
+        from.filter(|_| record.state == LeaseState::Held && self.gone_at <= self.alive_at)
     }
 
     /// For a witness of the version in hand (`OnlyNamedWitnessesEnd`), when a term will have passed
@@ -306,9 +314,22 @@ impl Watch {
                 >= MAX_UNWITNESSED_RIDE_OUT.max(latency * SLOW_BUCKET_WRITES)
     }
 
+    /// Whether heartbeats still come. This host then ends the lease only after a term in which it would
+    /// have relayed for the holder (`HeardNeedsARelay` in `testing/model/src/relays.rs`).
+    pub fn hears_holder(&self, now: Instant) -> bool {
+        self.heard.as_ref().is_some_and(|heard| now < heard.at + TERM)
+    }
+
+    /// The holder's address, if it is time to tell it again of this host's way to the bucket.
+    pub fn offer_is_due(&mut self, now: Instant) -> Option<SocketAddr> {
+        let (seen, _) = self.seen.as_ref().filter(|_| now >= self.next_offer)?;
+        self.next_offer = now + WATCH_INTERVAL / 2;
+        (seen.record.state == LeaseState::Held).then_some(seen.record.incarnation.address)
+    }
+
     /// Whether the lease might be ended so soon that the term of probes has to begin.
     pub fn needs_probes(&self, now: Instant) -> bool {
-        let ends = [self.runs_out_at(), self.starved_from(), self.relayed_from()];
+        let ends = [self.runs_out_at(), self.starved_from(), self.delayed_from()];
         let is_near = ends.into_iter().flatten().any(|at| at <= now + TERM);
         is_near && !self.has_ended() && self.is_in_question(now)
     }

@@ -167,7 +167,7 @@ impl Host {
 
     async fn outlast_listed(&self, own: &Lease, peer: &Lease, listed: Option<ListedVersion>) {
         let knock = |_| Box::pin(async { false }) as _;
-        let watches = Watches::new(&self.env, self.fence.clone(), own.clone(), knock, drop);
+        let watches = Watches::new(&self.env, self.fence.clone(), own.clone(), knock, drop, drop);
         while watches.observe(peer.incarnation().id, listed.clone(), 1) != Some(Verdict::Ended) {
             sleep(Duration::from_millis(10)).await;
         }

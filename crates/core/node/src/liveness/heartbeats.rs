@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use roost_fence::Fence;
-use roost_fence::lease::Lease;
+use roost_fence::lease::{Beat, Lease};
 use roost_fence::tuning::KNOCK_TIMEOUT;
 use roost_fence::watch::{Verdict, Watches};
 use roost_gossip::Gossip;
@@ -64,7 +64,9 @@ impl Heartbeats {
                 let (env, network, membership) = reach.clone();
                 Box::pin(may_be_there(env, network, membership, holder)) as _
             };
-            let watches = Watches::new(env, fence, lease.clone(), knock, on_end);
+            let relays = relays.clone();
+            let offer = move |holder| relays.offer(holder);
+            let watches = Watches::new(env, fence, lease.clone(), knock, offer, on_end);
             let (liveness, questions) = (env.liveness(), Mutex::default());
             Self { liveness, network, lease, watches, membership, questions }
         });
@@ -73,16 +75,21 @@ impl Heartbeats {
         heartbeats
     }
 
-    /// Keeps the candidates to witness the lease, and to relay its renewals, in step with gossip.
+    /// Keeps the candidates to witness the lease, and the peers that may relay it, in step with gossip.
     /// This alone runs among the requests.
     async fn choose_witnesses(self: Arc<Self>, env: Env, relays: Arc<Relays>) {
-        let mut chosen = (Vec::new(), true);
+        let (mut chosen, mut to_relay) = ((Vec::new(), true), (Vec::new(), Vec::new()));
         loop {
             let candidates = self.membership.candidates_to_witness();
             let has_peers = !candidates.is_empty() || self.membership.misses_a_peer();
+            let first = Vec::from_iter(candidates.iter().map(|it| it.address));
+            let others = self.membership.addresses_besides(&first);
+            if (&first, &others) != (&to_relay.0, &to_relay.1) {
+                to_relay = (first.clone(), others.clone());
+                relays.set_peers(first, others);
+            }
             if (&candidates, has_peers) != (&chosen.0, chosen.1) {
                 chosen = (candidates.clone(), has_peers);
-                relays.set_candidates(candidates.iter().map(|it| it.address).collect());
                 self.lease.set_candidates(candidates, has_peers);
             }
             env.sleep_coarsely(CHOOSE_WITNESSES_EVERY).await;
@@ -90,10 +97,15 @@ impl Heartbeats {
     }
 
     async fn send_heartbeats(self: Arc<Self>) {
-        let from = self.me().address;
+        let (from, peer) = (self.me().address, self.me().id);
         loop {
-            for (to, heartbeat) in self.lease.heartbeats() {
-                self.send(to, Message::Heartbeat { from, heartbeat });
+            for (to, beat) in self.lease.heartbeats() {
+                let message = match beat {
+                    Beat::Heartbeat(heartbeat) => Message::Heartbeat { from, heartbeat },
+                    // A question about itself gets an answer, and renews no grant.
+                    Beat::Ping => Message::Missed { from, peer },
+                };
+                self.send(to, message);
             }
             self.lease.heartbeats_are_due().await;
         }
@@ -140,6 +152,7 @@ impl Heartbeats {
                 drop(questions);
                 self.send(from, Message::Report { peer, verdict });
             }
+            Message::Report { peer, .. } if peer == self.me().id => self.lease.on_pong(),
             Message::Report { peer, verdict } => return Some((peer, verdict)),
         }
         None

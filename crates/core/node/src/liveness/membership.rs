@@ -1,6 +1,7 @@
 //! Who is in the fleet. Gossip answers quickly but may lag; the leases in the bucket are the truth.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -57,10 +58,23 @@ impl Membership {
     }
 
     /// Whether some other host may hold a lease, though gossip does not find it alive. Ask this
-    /// only while gossip finds none alive.
+    /// only while gossip finds none alive. Until a listing has shown this host's own lease, any may.
     pub(super) fn misses_a_peer(&self) -> bool {
         let may_live = |&peer: &IncarnationId| peer != self.me && !self.gossip.has_ended(peer);
-        self.gossip.missing().iter().chain(self.listing().keys()).any(may_live)
+        let listing = self.listing();
+        !listing.contains_key(&self.me)
+            || self.gossip.missing().iter().chain(listing.keys()).any(may_live)
+    }
+
+    /// The addresses of the other hosts, without those that are `known`. Gossip may have given up a
+    /// peer that can still be reached, so only the end of its lease rules one out.
+    pub(super) fn addresses_besides(&self, known: &[SocketAddr]) -> Vec<SocketAddr> {
+        let may_live = |Member { incarnation, status, .. }: &Member| {
+            incarnation.id != self.me
+                && (*status == Status::Alive || !self.gossip.has_ended(incarnation.id))
+        };
+        let members = self.gossip.members().into_iter().filter(may_live);
+        members.map(|it| it.incarnation.address).filter(|it| !known.contains(it)).collect()
     }
 
     /// Whether gossip finds another incarnation alive at the address of `peer`.

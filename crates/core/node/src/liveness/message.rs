@@ -15,7 +15,8 @@ pub(super) enum Message {
     Heartbeat { from: SocketAddr, heartbeat: Heartbeat },
     /// The answer to a heartbeat.
     Grant(Grant),
-    /// Asks an observer to watch the lease of `peer`, and to send a report to `from`.
+    /// Asks an observer to watch the lease of `peer`, and to send a report to `from`. A holder's ping
+    /// is this question about itself.
     Missed { from: SocketAddr, peer: IncarnationId },
     /// What an observer knows so far. Like gossip, this is only a hint.
     Report { peer: IncarnationId, verdict: Verdict },

@@ -1,6 +1,6 @@
 //! Finds a peer that reaches the bucket, and sends it this host's calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,9 +15,11 @@ use roost_types::{CallError, Env, MAX_DATAGRAM_BYTES, Network, Service};
 use tokio::sync::mpsc;
 
 use super::message::{Answer, Call, Datagram, News};
+use super::search::Search;
 use crate::host::Parts;
+use crate::rate_limit::RateLimit;
 use crate::tuning::liveness::{
-    ASK_NEXT_RELAY_AFTER, CANDIDATES, RELAY_TAKES_WITHIN, RELAYED_CALL_TIMEOUT,
+    ASK_NEXT_RELAY_AFTER, RELAY_TAKES_WITHIN, RELAYED_CALL_TIMEOUT, WIDE_RELAY_PROBES,
 };
 
 type Waiting = Mutex<BTreeMap<u64, mpsc::Sender<(SocketAddr, News)>>>;
@@ -26,14 +28,26 @@ pub(super) struct Client {
     env: Env,
     network: Arc<dyn Network>,
     address: SocketAddr,
-    /// Only the liveness thread takes this lock and the next.
-    candidates: Arc<Mutex<Vec<SocketAddr>>>,
+    /// Only the liveness thread takes this lock and the next two.
+    peers: Arc<Mutex<Peers>>,
+    wide_probes: RateLimit,
     /// The calls on the lease that are under way, by id.
     waiting: Waiting,
     /// The peer that last answered one. The liveness thread writes only a change.
     relay: RwLock<Option<SocketAddr>>,
     /// Whether a call has failed to reach that peer, though its datagrams may get through.
     has_failed: AtomicBool,
+}
+
+/// Whom a host may ask to relay.
+#[derive(Default)]
+struct Peers {
+    /// Its candidates to witness, best first.
+    candidates: Vec<SocketAddr>,
+    /// All other hosts.
+    others: Vec<SocketAddr>,
+    /// The way that a watcher of its lease has last offered, until that has been tried.
+    offered: Option<SocketAddr>,
 }
 
 /// Takes a call out of those that are waiting, once it is over or has been dropped.
@@ -48,13 +62,26 @@ impl Drop for Asked<'_> {
 impl Client {
     pub fn new(address: SocketAddr, parts: &Parts) -> Self {
         let (env, network) = (parts.env.clone(), parts.network.clone());
-        let (candidates, waiting, relay, has_failed) = Default::default();
-        Self { env, network, address, candidates, waiting, relay, has_failed }
+        let (peers, waiting, relay, has_failed) = Default::default();
+        let wide_probes = WIDE_RELAY_PROBES.into();
+        Self { env, network, address, peers, wide_probes, waiting, relay, has_failed }
     }
 
-    pub fn set_candidates(&self, peers: Vec<SocketAddr>) {
-        let candidates = self.candidates.clone();
-        self.env.liveness().spawn(async move { *candidates.lock() = peers });
+    pub fn set_peers(&self, candidates: Vec<SocketAddr>, others: Vec<SocketAddr>) {
+        let peers = self.peers.clone();
+        self.env.liveness().spawn(async move {
+            let mut peers = peers.lock();
+            (peers.candidates, peers.others) = (candidates, others);
+        });
+    }
+
+    /// The peer that last made a call on this host's lease.
+    pub fn relay(&self) -> Option<SocketAddr> {
+        *self.relay.read()
+    }
+
+    pub fn on_offer(&self, relay: SocketAddr) {
+        self.peers.lock().offered = Some(relay).filter(|&it| it != self.address);
     }
 
     pub fn on_news(&self, from: SocketAddr, id: u64, news: News) {
@@ -63,13 +90,26 @@ impl Client {
         }
     }
 
-    /// The peers to ask in turn, from the one that is relaying, or from the next if that has failed.
-    fn peers(&self) -> Vec<SocketAddr> {
-        let (mut peers, relay) = (self.candidates.lock().clone(), *self.relay.read());
+    /// Goes through the candidates from the one that is relaying, or from the next if that has failed,
+    /// and then through the other peers from a random one. A way that has been offered comes second.
+    fn search(&self) -> Search {
+        let (mut known, relay) = (self.peers.lock(), self.relay());
+        let is_no_candidate = |peer: &SocketAddr| !known.candidates.contains(peer);
+        let mut peers = VecDeque::from_iter(relay.filter(is_no_candidate));
+        peers.extend(&known.candidates);
         if let Some(index) = peers.iter().position(|&peer| Some(peer) == relay) {
             peers.rotate_left(index + usize::from(self.has_failed.swap(false, SeqCst)));
         }
-        peers
+        if !known.others.is_empty() {
+            let start = self.env.random() as usize % known.others.len();
+            let others = known.others[start..].iter().chain(&known.others[..start]);
+            peers.extend(others.filter(|&&peer| Some(peer) != relay));
+        }
+        if let Some(offered) = known.offered.take().filter(|it| peers.front() != Some(it)) {
+            peers.retain(|&peer| peer != offered);
+            peers.insert(peers.len().min(1), offered);
+        }
+        Search::new(peers)
     }
 }
 
@@ -79,47 +119,51 @@ impl Relay for Client {
         let (env, id) = (&self.env, self.env.random());
         let ask = Bytes::from(Datagram::Ask { from: self.address, id, request }.encode());
         debug_assert!(ask.len() <= MAX_DATAGRAM_BYTES, "a lease fits a datagram");
-        let (sender, mut news) = mpsc::channel(2 * CANDIDATES);
+        let (sender, mut news) = mpsc::channel(WIDE_RELAY_PROBES.burst as usize);
         self.waiting.lock().insert(id, sender);
         let _asked = Asked(&self.waiting, id);
         let probe = Bytes::from(Datagram::Probe { from: self.address, id }.encode());
         let give_up_at = env.now() + LEASE_CALL_TIMEOUT;
-        // Whether each peer that has been asked may still answer.
-        let mut asked = BTreeMap::new();
-        let mut peers = self.peers().into_iter();
+        // Whether each peer that has been asked, or has declined, may still answer.
+        let (mut asked, mut search) = (BTreeMap::new(), self.search());
         loop {
             // A peer that has just lost the bucket is still willing, so none is waited for alone.
-            let mut latest = peers.next();
-            let mut until = match latest {
-                Some(peer) => {
-                    self.network.send_liveness(peer, probe.clone());
-                    env.now() + RELAY_TAKES_WITHIN
-                }
-                None if env.now() < give_up_at && asked.values().any(|&may| may) => give_up_at,
-                None => return None,
+            let wave = search.next_wave(|| self.wide_probes.spend(env.now()));
+            let mut until = match wave.is_empty() {
+                false => env.now() + RELAY_TAKES_WITHIN,
+                true if env.now() < give_up_at && asked.values().any(|&may| may) => give_up_at,
+                true => return None,
             };
+            wave.iter().for_each(|&peer| self.network.send_liveness(peer, probe.clone()));
+            let (mut awaited, mut has_asked) = (BTreeSet::from_iter(wave), false);
             while let Ok(Some((from, news))) = env.timeout_at(until, news.recv()).await {
                 match news {
+                    News::Willing if asked.contains_key(&from) => {}
+                    News::Willing if has_asked => search.keep_in_reserve(from),
                     // This may be a peer that was passed over for its silence.
-                    News::Willing if !asked.contains_key(&from) => {
+                    News::Willing => {
                         asked.insert(from, true);
-                        (latest, until) = (Some(from), env.now() + ASK_NEXT_RELAY_AFTER);
+                        (awaited, has_asked) = ([from].into(), true);
+                        until = env.now() + ASK_NEXT_RELAY_AFTER;
                         self.network.send_liveness(from, ask.clone());
                     }
-                    News::Willing => {}
                     News::Declined => {
                         asked.insert(from, false);
-                        if latest.is_none_or(|peer| peer == from) {
+                        awaited.remove(&from);
+                        if awaited.is_empty() {
                             break;
                         }
                     }
                     News::Answered(reply) => {
-                        if *self.relay.read() != Some(from) {
+                        if self.relay() != Some(from) {
                             *self.relay.write() = Some(from);
                         }
                         return Some(reply);
                     }
                 }
+            }
+            if !has_asked && !awaited.is_empty() {
+                search.on_silence();
             }
         }
     }

@@ -16,6 +16,8 @@ pub(super) enum Datagram {
     Ask { from: SocketAddr, id: u64, request: Request },
     /// Says what has become of the call with this id.
     Tell { from: SocketAddr, id: u64, news: News },
+    /// Says that the receiver's lease may soon be ended, and that `relay` reaches the bucket. From format 8.
+    Offer { relay: SocketAddr },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,11 +7,12 @@
 //! | module | is |
 //! | --- | --- |
 //! | `message` | the datagrams and the calls |
-//! | `client` | the side that asks |
+//! | `client`, `search` | the side that asks, and whom it asks |
 //! | `server` | the side that makes the calls |
 
 mod client;
 mod message;
+mod search;
 mod server;
 
 use std::net::SocketAddr;
@@ -41,9 +42,14 @@ impl Relays {
         Arc::new(Self { client, server: Arc::new(Server::new(address, parts)) })
     }
 
-    /// Says which peers to ask, best first.
-    pub fn set_candidates(&self, candidates: Vec<SocketAddr>) {
-        self.client.set_candidates(candidates);
+    /// Says which peers to ask first, best first, and which `others` there are.
+    pub fn set_peers(&self, candidates: Vec<SocketAddr>, others: Vec<SocketAddr>) {
+        self.client.set_peers(candidates, others);
+    }
+
+    /// Tells `holder`, whose lease this host may soon end, of this host's own way to the bucket.
+    pub fn offer(&self, holder: SocketAddr) {
+        self.server.offer(holder, self.client.relay());
     }
 
     /// Takes a datagram on the liveness thread, if it is one of these. `own` is this host's lease.
@@ -52,6 +58,7 @@ impl Relays {
             Ok(Datagram::Probe { from, id }) => self.server.on_probe(from, id, own),
             Ok(Datagram::Ask { from, id, request }) => self.server.on_ask(from, id, request),
             Ok(Datagram::Tell { from, id, news }) => self.client.on_news(from, id, news),
+            Ok(Datagram::Offer { relay }) => self.client.on_offer(relay),
             Err(_) => {}
         }
     }

@@ -45,6 +45,17 @@ impl Server {
         self.tell(peer, id, if is_willing { News::Willing } else { News::Declined });
     }
 
+    /// Offers `peer` this host's services, or else those of its `own_relay`.
+    pub fn offer(&self, peer: SocketAddr, own_relay: Option<SocketAddr>) {
+        let relay = match self.bucket.can_relay() {
+            true => Some(self.address),
+            false => self.bucket.relayed_for().and(own_relay),
+        };
+        if let Some(relay) = relay.filter(|_| self.env.formats().has_v8()) {
+            self.network.send_liveness(peer, Datagram::Offer { relay }.encode().into());
+        }
+    }
+
     /// Makes a call on the lease of `peer`.
     pub fn on_ask(self: &Arc<Self>, peer: SocketAddr, id: u64, request: Request) {
         let permit = self.renewals.clone().try_acquire_owned().ok();
@@ -65,7 +76,7 @@ impl Server {
         let datagram = Datagram::Tell { from: self.address, id, news }.encode();
         match datagram.len() <= MAX_DATAGRAM_BYTES {
             true => self.network.send_liveness(peer, datagram.into()),
-            // Only a lease that has been spoilt is so large.
+            // Only a lease that has ended or is spoilt is so large. Its holder reads it over a connection.
             false => self.tell(peer, id, News::Declined),
         }
     }

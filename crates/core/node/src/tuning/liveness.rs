@@ -61,7 +61,7 @@ pub const CRASH_CHECKS: Rate = Rate { per_s: 1, burst: 2 * CRASH_CHECK_PAUSES_MS
 
 // Relaying calls to the bucket.
 
-/// The next peer is probed if one has not said within this time whether it would relay a renewal.
+/// The next peers are probed if one has not said within this time whether it would relay a renewal.
 pub const RELAY_TAKES_WITHIN: Duration = fraction(LEASE_TERM, 1, 25);
 /// The next is asked as well if one that was willing has not answered within this time.
 pub const ASK_NEXT_RELAY_AFTER: Duration = fraction(LEASE_TERM, 3, 50);
@@ -70,6 +70,12 @@ const _: () = assert!(is_shorter(
     fraction(ASK_NEXT_RELAY_AFTER, WITNESSES as u64 - 1, 1),
     fraction(LEASE_TERM, 1, 5)
 ));
+/// So many peers are probed for each call on a lease, unless one relays it.
+pub const RELAYS_ALWAYS_ASKED: usize = 2 * CANDIDATES;
+/// Each wave of probes that meets silence is followed by one so many times as wide. Six cover 1,365 hosts.
+pub const RELAY_SEARCH_GROWTH: usize = 4;
+/// Limits the probes beyond the first few. The burst is two searches of a thousand hosts.
+pub const WIDE_RELAY_PROBES: Rate = Rate { per_s: 200, burst: 2 * ASSUMED_FLEET as u32 };
 /// The answer is sent so many times, since its loss costs more than that of the question.
 pub const RELAYED_ANSWER_COPIES: usize = 3;
 /// The bucket's client gives a call up long before this, unless it is very large.

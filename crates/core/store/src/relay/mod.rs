@@ -173,7 +173,12 @@ impl Routes {
 
     async fn call_through(&self, relay: &dyn Relay, request: Request) -> Option<Outcome> {
         let sent = self.env.now();
-        let Reply { outcome, date_unix_ms } = relay.call_for_lease(request).await?;
+        let read = matches!(request, Request::Get { .. }).then(|| request.clone());
+        let Some(Reply { outcome, date_unix_ms }) = relay.call_for_lease(request).await else {
+            // An ended lease may be too large for a datagram.
+            let read = read.filter(|_| self.relayed_for().is_some())?;
+            return Some(relay.call(read).await.outcome).filter(is_answer);
+        };
         self.relayed_date_unix_ms.store(date_unix_ms.unwrap_or(0), SeqCst);
         let (now, was_diverted) = (self.env.now(), self.is_diverted());
         // A peer that is as slow as the direct way is no reason to leave that.

@@ -45,7 +45,13 @@ impl Routed {
 
     async fn call(&self, request: Request) -> Outcome {
         match (self.traffic, self.routes.relay.get()) {
-            (Traffic::Leases | Traffic::Data, Some(relay)) => relay.call(request).await.outcome,
+            (Traffic::Leases | Traffic::Data, Some(relay)) => {
+                match relay.call(request.clone()).await.outcome {
+                    // It had no effect. A store that throttles all hosts makes each of them decline in turn.
+                    Err(StoreError::Unreachable(_)) => request.send_to(&*self.direct).await,
+                    outcome => outcome,
+                }
+            }
             _ => self.routes.call_both_ways(self.direct.clone(), request).await,
         }
     }

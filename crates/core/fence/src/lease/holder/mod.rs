@@ -30,6 +30,15 @@ pub struct Heartbeat {
     pub sent: Instant,
 }
 
+/// What a holder sends to one peer in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Beat {
+    /// It asks for a grant.
+    Heartbeat(Heartbeat),
+    /// It asks only for a sign that the peer can be heard.
+    Ping,
+}
+
 /// A witness's promise not to end a lease for a term, unless its ride-out is over first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -68,6 +77,8 @@ struct Peer {
     /// When the last heartbeat that it granted was sent.
     granted: Option<Instant>,
     unanswered: u32,
+    /// For how many rounds neither a grant nor a pong has come.
+    unheard: u32,
 }
 
 pub(super) struct Holder {
@@ -238,7 +249,8 @@ impl Holder {
             }
             granting += usize::from(self.is_granting(id));
             addressed.insert(id);
-            let new = Peer { address, is_in_another_zone, granted: None, unanswered: 0 };
+            let new =
+                Peer { address, is_in_another_zone, granted: None, unanswered: 0, unheard: 0 };
             // Gossip may tell of a peer before it tells of its zone.
             self.peers.entry(id).or_insert(new).is_in_another_zone = is_in_another_zone;
         }
@@ -246,9 +258,26 @@ impl Holder {
         let (holder, number, ride_out) = (self.me, self.written.number, self.ride_out);
         let send = |(&witness, peer): (_, &mut Peer)| {
             peer.unanswered = peer.unanswered.saturating_add(1);
+            peer.unheard = peer.unheard.saturating_add(1);
             (peer.address, Heartbeat { holder, witness, number, ride_out, sent: now })
         };
         self.peers.iter_mut().map(send).collect()
+    }
+
+    /// What to send for one of this round's heartbeats. A holder that can neither renew nor hear a
+    /// witness is of no use, yet its heartbeats would keep that witness waiting for the whole ride-out
+    /// (`SilentWhenDeaf` in `testing/model/src/relays.rs`).
+    pub fn beat(&self, heartbeat: Heartbeat) -> Beat {
+        let Heartbeat { witness, sent, .. } = heartbeat;
+        let is_stuck = self.in_doubt.front().is_some_and(|write| sent - write.sent > GRANT_OVERDUE);
+        let is_unheard = self.needed.contains(&witness)
+            && self.peers[&witness].unheard > MAX_UNANSWERED_HEARTBEATS;
+        if is_stuck && is_unheard { Beat::Ping } else { Beat::Heartbeat(heartbeat) }
+    }
+
+    /// Some witness has answered a ping. It does not say which, so all get heartbeats again.
+    pub fn on_pong(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.unheard = 0);
     }
 
     pub fn on_grant(&mut self, grant: Grant) {
@@ -256,7 +285,7 @@ impl Holder {
             && grant.holder == self.me
             && Some(grant.sent) > peer.granted
         {
-            (peer.granted, peer.unanswered) = (Some(grant.sent), 0);
+            (peer.granted, peer.unanswered, peer.unheard) = (Some(grant.sent), 0, 0);
         }
     }
 }

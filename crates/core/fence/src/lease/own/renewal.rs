@@ -243,6 +243,9 @@ impl<'a> Renewal<'a> {
                 state.holder.on_landed(version.record.number);
             }
             sent.inspect(|&sent| state.probes.on_acknowledged(sent, now));
+            if !lease.0.bucket.can_relay() {
+                state.probes.on_indirect(now);
+            }
             if sent == Some(self.began) {
                 state.probes.on_first_try(self.began, now);
             }
