@@ -46,6 +46,7 @@ mod regressions;
 mod relaying;
 mod resigning;
 mod restarts;
+mod revocations;
 mod saves;
 mod schedules;
 mod script;

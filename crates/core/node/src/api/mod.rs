@@ -7,6 +7,7 @@
 //! | `status`, `search`, `observe` | describing and listing machines |
 //! | `hosts`, `volumes`, `images`, `tokens`, `token_makers` | the other things that the API has |
 //! | `projects` | confining calls to a project, its quotas and its usage |
+//! | `revocations` | whether every host refuses a deleted project's tokens |
 //! | `secrets` | telling every host that a secret has changed |
 //! | `events` | telling a project what happens to its machines |
 //! | `superseded` | offering a guest whose machine was taken to its present owner |
@@ -30,6 +31,7 @@ mod profiles;
 mod projects;
 mod relocation;
 mod restores;
+mod revocations;
 mod saves;
 mod search;
 mod secrets;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, is_shorter};
+use roost_types::tuning::{PROMISED_WAIT, REQUEST_DEADLINE, fraction, is_shorter};
 
-use super::reconcile::SCAN_INTERVAL;
+use super::reconcile::{ENDED_LEASE_RETENTION, SCAN_INTERVAL};
 use super::routing::{HOST_LOOKUPS, NETWORK_DELAY};
 use crate::fair_limit::Quota;
 
@@ -60,11 +60,17 @@ pub const MAX_REMEMBERED_TOKENS: usize = 1 << 16;
 /// again once it has been for this long, which is time for the replica to catch up. In between it
 /// refuses tokens while it has no live lease, and believes each look in the bucket for this long.
 pub const TOKEN_TRUST: Duration = Duration::from_secs(20);
-/// By then a host refuses a revoked token even if it hears from no other: a scan of the index has found
-/// the revocation, or else the host has lost the bucket too.
-pub const REVOCATION_KNOWN_WITHIN: Duration = Duration::from_secs(50);
-const _: () =
-    assert!(is_shorter(SCAN_INTERVAL.saturating_add(TOKEN_TRUST), REVOCATION_KNOWN_WITHIN));
+
+/// How soon a host whose lease records `ride_out` refuses a revoked token, even if it hears from no
+/// other. Its next scan of the index finds the revocation. Or else it has lost the bucket before that
+/// scan, its lease has lapsed a ride-out later, and its trust has then run out.
+pub const fn revocation_known_within(ride_out: Duration) -> Duration {
+    // This is the most that jitter makes of the interval.
+    fraction(SCAN_INTERVAL, 3, 2).saturating_add(ride_out).saturating_add(TOKEN_TRUST)
+}
+
+// An ended lease is still listed while its holder may accept tokens.
+const _: () = assert!(is_shorter(TOKEN_TRUST, ENDED_LEASE_RETENTION));
 /// How often a host notes that its lease is live, for [`TOKEN_TRUST`].
 pub const LEASE_NOTED_EVERY: Duration = Duration::from_secs(1);
 /// A host that has not got round to that for this long was stopped, and may have missed gossip.

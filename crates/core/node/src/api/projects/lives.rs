@@ -17,13 +17,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_fence::image::{HIDDEN, is_hidden};
 use roost_fence::project::{Project, ProjectLife, Quotas, Stage};
 use roost_store::Class;
-use roost_types::{Code, Error, IncarnationId, Name, Result};
+use roost_types::{Code, Error, Name, Result};
 
 use super::{Node, no_project};
-use crate::calls::Call;
-use crate::handler::call_on;
-use crate::tuning::api::{REVOCATION_KNOWN_WITHIN, STATUS_TIMEOUT};
-use crate::tuning::events::{CLOCK_SKEW_MS, HOSTS_ASKED_AT_ONCE};
+use crate::tuning::events::CLOCK_SKEW_MS;
 
 #[roost_types::boxed]
 impl Node {
@@ -105,31 +102,6 @@ impl Node {
             self.env().sleep_until(then.min(self.deadline())).await;
         }
         Ok(())
-    }
-
-    /// Refuses for as long as some host may accept a token of the project that was deleted at that date.
-    async fn check_revocations_are_known(&self, name: &Name, freed_unix_ms: u64) -> Result<()> {
-        let known_unix_ms = freed_unix_ms + REVOCATION_KNOWN_WITHIN.as_millis() as u64;
-        let left_s @ 1.. = known_unix_ms.saturating_sub(self.unix_time_ms()).div_ceil(1000) else {
-            return Ok(());
-        };
-        let (local, gossip) = (&self.local(), &self.host.gossip);
-        let leases = self.in_time(local.membership.list_leases(Class::Waiting)).await?;
-        let ask = |id: IncarnationId| async move {
-            let (host, call) = (gossip.member(id)?.incarnation, Call::ReadTokens(name.clone()));
-            let deadline = self.deadline().min(self.env().now() + STATUS_TIMEOUT);
-            let asking = Box::pin(call_on(local, &host, call, deadline));
-            self.env().timeout_at(deadline, asking).await.ok()?.ok()
-        };
-        let hosts = Vec::from_iter(leases.keys().copied().filter(|&id| !gossip.has_ended(id)));
-        let answers = stream::iter(hosts).map(ask).buffer_unordered(HOSTS_ASKED_AT_ONCE);
-        if answers.all(|answer| ready(answer.is_some())).await {
-            return Ok(());
-        }
-        Err(Code::Unavailable.because(format!(
-            "some host may not know yet that the last project {name} was deleted; its name is free \
-             in {left_s} s at the latest"
-        )))
     }
 
     /// Deletes a project, in a fleet that has no builds.
