@@ -221,7 +221,9 @@ impl Edit {
             Self::StayAsleep { .. } | Self::Checkpoint(_) => {
                 Some(before?.after_a_save(now_unix_ms))
             }
-            Self::Update(it) if it.update.told_of_loss_at_unix_ms == Some(before?.at_unix_ms) => {
+            Self::Update { update, .. }
+                if update.told_of_loss_at_unix_ms == Some(before?.at_unix_ms) =>
+            {
                 Some(before?.after_a_save(now_unix_ms))
             }
             _ => before,
