@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
+There are 816: 783 fixed, 1 partly fixed, 18 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -145,6 +145,26 @@ There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
 | L1960 | [Commands with long arguments filled the agent, and got other programs killed](L1960-long-arguments-fill-the-agent.md) | fixed |  |
 | L1961 | [The agent kept the memory of each long listing](L1961-long-listings-stay-in-the-agent.md) | fixed |  |
 | L1962 | [Many watchers of a busy directory get a guest's program killed](L1962-lagging-watchers-kill-a-program.md) | fixed |  |
+| L3002 | [A host at its limit of tasks aborted, and all its machines went back](L3002-host-aborts-at-its-limit-of-tasks.md) | fixed |  |
+| L3004 | [`roost rm` deleted a machine of another folder's `roost dev`](L3004-rm-goes-to-another-folders-fleet.md) | fixed |  |
+| L3005 | [A move went to a host that could not resume the memory, and said 200](L3005-move-off-a-full-host-loses-memory.md) | fixed |  |
+| L3008 | [A debugger that died while it stepped through init made the guest's kernel panic](L3008-dead-debugger-kills-init.md) | fixed |  |
+| L3020 | [An unforced delete or reboot of a sleeping machine dropped files that had been closed](L3020-sleeper-drops-its-cached-files.md) | fixed |  |
+| L3021 | [An unforced delete dropped what the guest had synced to its volume's device](L3021-delete-drops-synced-volume-writes.md) | fixed |  |
+| L3023 | [A flush was answered before the volume had the writes that sent no flush](L3023-flush-answers-before-its-volume.md) | fixed |  |
+| L3060 | [An outage that ended for one host first cost other hosts their leases](L3060-outage-that-ends-for-one-host-first.md) | fixed |  |
+| L3061 | [A host that reached only its own zone lost its lease](L3061-host-that-reaches-only-its-own-zone.md) | fixed |  |
+| L3066 | [A look-up that the rules refused kept a superseded guest from coming back](L3066-refused-look-up-counts-as-seen.md) | fixed |  |
+| L3100 | [A call that was refused for its epoch cost a stopped host its guest](L3100-refused-call-takes-a-stopped-hosts-guest.md) | fixed |  |
+| L3101 | [A repeated checkpoint, which saves nothing, cost a stopped host its guest](L3101-repeated-checkpoint-takes-a-stopped-hosts-guest.md) | fixed |  |
+| L3140 | [A refused delete of `/volume` had erased the volume](L3140-refused-delete-erases-a-volume.md) | fixed |  |
+| L3141 | [A write under `/volume` was acknowledged by a machine that had none](L3141-write-to-a-missing-volume.md) | fixed |  |
+| L3142 | [An unforced reboot tore a file that has two names](L3142-reboot-tears-a-linked-file.md) | fixed |  |
+| L3143 | [A try that an SDK had given up undid a later write](L3143-late-try-undoes-a-later-write.md) | fixed |  |
+| L3144 | [An old object's `delete` destroyed a later machine of its name](L3144-sdk-deletes-a-later-machine.md) | fixed |  |
+| L3180 | [An export paired a machine with a later state of its volume](L3180-export-pairs-a-machine-with-a-later-volume.md) | fixed |  |
+| L3183 | [A fork that was refused for a quota took a stopped host's machine](L3183-fork-refused-for-a-quota-takes-a-machine.md) | fixed |  |
+| L3192 | [One damaged pack kept a backup's projects from being restored](L3192-one-damaged-pack-blocks-a-restore.md) | fixed |  |
 
 ## Security
 
@@ -228,6 +248,13 @@ There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
 | S1824 | [A host took tokens in the clear at a public address, and said nothing](S1824-tokens-in-the-clear.md) | fixed |  |
 | S1930 | [A script that gave a limit in a variable ran without that limit](S1930-renamed-variable-drops-a-limit.md) | fixed |  |
 | S1951 | [An image keeps a removed file that a loop device still holds](S1951-image-keeps-a-removed-file-that-is-held.md) | fixed |  |
+| S3064 | [A project's name was given out again while some hosts accepted its old tokens](S3064-name-is-reused-while-its-tokens-are-trusted.md) | fixed |  |
+| S3065 | [A host that had been cut off sent a secret that had been deleted](S3065-cut-off-host-sends-a-deleted-secret.md) | fixed |  |
+| S3103 | [Root in a guest could fill its host's memory and its log](S3103-agent-fills-its-hosts-memory-and-log.md) | fixed |  |
+| S3104 | [A made-up token was written to the audit log as another project's](S3104-made-up-token-is-audited-as-a-projects.md) | fixed |  |
+| S3105 | [Another project's token shut a public machine's owner out](S3105-foreign-token-takes-the-owners-lane.md) | fixed |  |
+| S3106 | [A traffic token could restart or delete the code interpreter's contexts](S3106-traffic-token-reaches-the-interpreters-contexts.md) | fixed |  |
+| S3150 | [An image told every project of its maker's commands](S3150-image-lists-its-makers-commands.md) | fixed |  |
 
 ## Wrong answers
 
@@ -473,6 +500,33 @@ There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
 | W1952 | [A machine that is short of inodes boots the fleet's kernel without its modules](W1952-short-of-inodes-gets-other-modules.md) | fixed |  |
 | W2221 | [A restored fleet told a deleted machine's token to try again, for ever](W2221-restored-token-of-a-deleted-machine.md) | fixed |  |
 | W2223 | [A move ignored `Roost-If-Epoch`](W2223-move-ignores-its-epoch.md) | fixed |  |
+| W3001 | [After a crash that booted, a lost command's pid named another command](W3001-boots-give-the-same-process-ids.md) | fixed |  |
+| W3006 | [A move said 200 for a machine that had lost its memory](W3006-move-says-200-after-a-crash.md) | fixed |  |
+| W3007 | [A move acted on another epoch than it named](W3007-move-ignores-its-epoch.md) | fixed |  |
+| W3022 | [A move or an exit whose last save had failed reported success](W3022-move-hides-a-failed-save.md) | fixed |  |
+| W3024 | [A guest that was taken back was listed as outdated](W3024-guest-taken-back-is-outdated.md) | fixed |  |
+| W3025 | [A refused call kept a guest from being taken back, and a refused update marked its machine](W3025-refused-edit-has-effects.md) | fixed |  |
+| W3026 | [A machine that had been told to stay awake went to sleep for good](W3026-machine-told-to-stay-awake-sleeps.md) | fixed |  |
+| W3028 | [A suspended machine was said not to be after a move](W3028-move-forgets-a-suspend.md) | fixed |  |
+| W3102 | [An `exec` that followed a move gave the new epoch with the old host](W3102-exec-names-the-host-that-it-left.md) | fixed |  |
+| W3107 | [A call that had been carried out was called refused](W3107-call-that-was-carried-out-is-called-refused.md) | fixed |  |
+| W3145 | [Forked Python workers read each other's answers](W3145-forked-workers-share-connections.md) | fixed |  |
+| W3146 | [An SDK's `reboot` hid a crash](W3146-sdk-reboot-hides-a-crash.md) | fixed |  |
+| W3147 | [`exec` said that a command which ran had had no effect](W3147-running-command-not-in-doubt.md) | fixed |  |
+| W3149 | [A new machine answered a keyed command with a deleted one's output](W3149-keys-outlive-their-machine.md) | fixed |  |
+| W3151 | [A wait that was cancelled dropped output, and stalled its command](W3151-cancelled-wait-drops-output.md) | fixed |  |
+| W3153 | [A delete of a listed name that is not UTF-8 claimed success](W3153-delete-misses-a-name-that-is-not-utf8.md) | fixed |  |
+| W3181 | [An import took another fleet's project for this fleet's](W3181-import-takes-another-fleets-project-for-its-own.md) | fixed |  |
+| W3182 | [A restored machine said that nothing was lost](W3182-restored-machine-says-nothing-was-lost.md) | fixed |  |
+| W3184 | [A refused fork used up the warning of a crash](W3184-refused-fork-uses-up-a-warning.md) | fixed |  |
+| W3185 | [A refused create or update gave a secret its domains](W3185-refused-call-binds-a-secret.md) | fixed |  |
+| W3186 | [A repeated fork changed its `memory_kept`](W3186-repeated-fork-changes-memory-kept.md) | fixed |  |
+| W3187 | [A repeated fork hid that its parent had gone back](W3187-repeated-fork-hides-a-loss.md) | fixed |  |
+| W3188 | [A repeated create of a webhook got its later settings](W3188-repeated-webhook-create-gets-another-answer.md) | fixed |  |
+| W3189 | [Machines that were imported by name lost their tokens](W3189-tokens-stay-dead-after-an-import-by-name.md) | fixed |  |
+| W3190 | [The machines of a second import ran their schedules with no call](W3190-second-import-wakes-by-itself.md) | fixed |  |
+| W3191 | [An export dropped a token with no word](W3191-export-drops-a-token-unsaid.md) | fixed |  |
+| W3193 | [Two different creates could be taken for repeats](W3193-two-creates-hash-alike.md) | fixed |  |
 
 ## Hangs
 
@@ -553,7 +607,9 @@ There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
 | H1543 | [A full `roost bucket` took a long record for pages, so its machine could not be deleted](H1543-full-bucket-takes-a-long-record-for-pages.md) | fixed |  |
 | H1544 | [A machine whose flush a full bucket refuses cannot be deleted](H1544-delete-waits-behind-a-refused-flush.md) | fixed | yes |
 | H1545 | [A host whose cache disk had failed exited at a reload, and could not start again](H1545-host-cannot-start-on-a-failed-cache-disk.md) | fixed |  |
-| H1780 | [A machine whose reboot a full bucket refuses cannot be deleted](H1780-delete-waits-behind-a-refused-reboot.md) | open |  |
+| H1780 | [A machine whose reboot a full bucket refuses cannot be deleted](H1780-delete-waits-behind-a-refused-reboot.md) | fixed |  |
+| H3000 | [A healthy guest hung for ever at a sync, or when its service was set](H3000-realtime-thread-spins-in-a-channel.md) | fixed |  |
+| H3003 | [Paused guests took every descriptor, and no machine woke any more](H3003-paused-guests-take-every-descriptor.md) | fixed |  |
 
 ## Other broken promises
 
@@ -788,3 +844,12 @@ There are 751: 717 fixed, 1 partly fixed, 19 open, 2 assumed, 12 limit.
 | P2222 | [One command left an audit line for each half MiB of its output](P2222-output-fills-the-audit-log.md) | fixed |  |
 | P2240 | [A scan of the index looked up the deletes that its own host was collecting](P2240-scan-looks-up-what-its-host-is-collecting.md) | fixed |  |
 | P2241 | [On a busy computer, a build with the largest disk ran out of time to boot](P2241-build-has-no-time-to-grow-its-disk.md) | fixed |  |
+| P3027 | [Changes whose callers had given up kept a moving machine unserved for a minute](P3027-queued-changes-hold-up-a-move.md) | fixed |  |
+| P3062 | [A host that could send and not receive kept its machines for 37 s](P3062-deaf-host-keeps-its-machines.md) | fixed |  |
+| P3063 | [A starved host took itself to be alone, and lost its lease](P3063-starved-host-takes-itself-to-be-alone.md) | fixed |  |
+| P3067 | [A host whose lease had ended could not take another through a peer](P3067-ended-lease-is-not-replaced-through-a-peer.md) | fixed |  |
+| P3068 | [A call that a relay declined failed, though the bucket was only throttled](P3068-declined-call-fails-though-the-bucket-answers.md) | fixed |  |
+| P3108 | [The packaged unit did not lift the journal's limit on lines](P3108-unit-leaves-the-journals-limit.md) | fixed |  |
+| P3109 | [Calls were charged by a guess, twice, or by token alone](P3109-calls-are-charged-by-guess-and-by-token.md) | fixed |  |
+| P3148 | [After a restore, a process raised `WentBack` at every call](P3148-process-raises-went-back-for-ever.md) | fixed |  |
+| P3152 | [The SDKs took a slow upload for a silent host, and stayed with a silent one](P3152-sdk-takes-slowness-for-silence.md) | fixed |  |
