@@ -23,7 +23,7 @@ async fn a_tunnel_that_is_refused_for_its_epoch_starts_no_guest_in_either_format
         let machine = entry.machine("vole").await.unwrap();
         assert_eq!((&*machine.state, machine.epoch), ("asleep", epoch + 1), "{flags:?}");
         let next = tunnel().header("roost-if-epoch", epoch + 1);
-        assert_eq!(entry.send(&next).await.unwrap().status, 101);
+        until("it is open", async || entry.send(&next).await.unwrap().status == 101).await;
     };
     tokio::join!(refuse(&[]), refuse(&["--max-format", "7"]));
 }

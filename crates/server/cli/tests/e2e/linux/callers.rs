@@ -97,6 +97,7 @@ async fn a_change_is_logged_before_its_guest_has_it_and_is_not_called_refused_if
         lab.times_logged(0, &format!(r#""DELETE" path="/v1/machines/vole/files"{rest}"#))
     };
     until("its intent is logged", async || logged("\n") == 1).await;
+    socket.set_zero_linger().unwrap();
     drop(socket);
     until("its outcome is too", async || logged(" ") == 1).await;
     assert_eq!(logged(r#" outcome="abandoned""#), 1);
@@ -142,7 +143,8 @@ async fn short_commands_in_chunks_are_charged_for_what_they_hold_and_name_the_ho
     let sockets =
         join_all([0; 9].map(|_| begin(&holder, "POST /v1/machines/vole/exec", &rest))).await;
     until("all run", async || lab.sh("vole", "cat began | wc -l").await == "9").await;
-    retried(async || operator.call(&post("/v1/machines/vole/move")).await).await;
+    operator.drain(&owner).await.unwrap();
+    until_moved(&operator, "vole", &owner).await;
     let go = Request::api(Method::PUT, "/v1/machines/vole/files?path=go");
     let went = retried(async || operator.call(&go).await).await;
     assert_ne!(went.host(), Some(&*owner));
