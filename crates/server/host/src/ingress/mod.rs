@@ -63,12 +63,17 @@ use self::response::{Upload, to_client};
 use self::signed_urls::Searches;
 pub use self::signed_urls::SignedUrl;
 pub use self::tunnel::Destination;
-use crate::api::GuestCall;
 use crate::auth::{Caller, Link, Tokens, Verified, is_public};
 use crate::body::Body;
 use crate::metrics::WaitHistograms;
 use crate::secrets::Keyring;
 use crate::tuning::{FORWARDED_BYTES, GATHER_TIMEOUT};
+
+/// What the audit log puts in a request's extensions, to learn whose token has let it in.
+pub trait Audited: Send + Sync {
+    /// Notes that the call is about to be sent to its machine, with the token of `caller`.
+    fn admit(&self, caller: &Verified);
+}
 
 /// Takes requests to guests, on this host or another, and brings their responses back.
 pub struct Ingress {
@@ -242,7 +247,7 @@ impl Ingress {
         let credential = caller.at_address(machine);
         let grant = |basis| Some(Grant::new(env, node, basis));
         if credential != Credential::None {
-            request.extensions.get::<Arc<GuestCall>>().inspect(|it| it.admit(&verified));
+            request.extensions.get::<Arc<dyn Audited>>().inspect(|it| it.admit(&verified));
             let basis = verified.source().cloned().map(Basis::Secret);
             Ok((caller.project(), credential, basis.and_then(grant)))
         } else if port == agent::PORT {

@@ -9,7 +9,7 @@ use roost_types::{Name, TraceId};
 
 use super::Line;
 use crate::auth::Verified;
-use crate::ingress::agent;
+use crate::ingress::{Audited, agent};
 
 /// Writes its line when it is dropped, if a token let the call in. So a client that hangs up leaves one too, and a
 /// stranger at a public port leaves none.
@@ -30,17 +30,18 @@ impl GuestCall {
         let line =
             Line { machine: Some(machine.clone()), ..Line::of(request, Some(id), Some(client)) };
         let call = Arc::new(Self { line: line.into(), caller: OnceLock::new() });
-        request.extensions_mut().insert(call.clone());
+        request.extensions_mut().insert::<Arc<dyn Audited>>(call.clone());
         Some(call)
-    }
-
-    /// Notes that the call is about to be sent to its machine, with the token of `caller`.
-    pub fn admit(&self, caller: &Verified) {
-        self.line.lock().write_intent(self.caller.get_or_init(|| caller.clone()));
     }
 
     pub fn end<B>(&self, response: &Response<B>) {
         self.line.lock().note_answer(response);
+    }
+}
+
+impl Audited for GuestCall {
+    fn admit(&self, caller: &Verified) {
+        self.line.lock().write_intent(self.caller.get_or_init(|| caller.clone()));
     }
 }
 
