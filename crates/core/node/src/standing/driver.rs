@@ -269,7 +269,7 @@ impl RollCaller {
         state.cut_off.on_round(now, &state.roll_call);
         let (room, fleet) = (state.roll_call.room(pace), state.roll_call.fleet());
         let peers = Peers { room, fleet, resigning: self.resigning_peers.read().len() as u32 };
-        let is_struggling = state.slowness.is_slower_than(peers);
+        let is_struggling = state.slowness.is_slower_than(peers, self.is_struggling());
         if self.is_struggling.swap(is_struggling, Relaxed) != is_struggling && is_struggling {
             tracing::warn!(
                 ?delay,

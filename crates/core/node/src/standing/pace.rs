@@ -127,8 +127,6 @@ pub(super) struct Waits {
 #[derive(Default)]
 pub(super) struct Slowness {
     rounds: VecDeque<Waits>,
-    /// From when most of its waits are long, until it is prompt again.
-    is_struggling: bool,
     losses: Losses,
     renewals: Renewals,
     /// The present spell of standing aside, or else the last.
@@ -173,8 +171,6 @@ impl Slowness {
             self.rounds.pop_front();
         }
         self.rounds.push_back(waits);
-        let long = self.long_waits();
-        self.is_struggling = long * 2 > PACE_ROUNDS || self.is_struggling && long * 4 > PACE_ROUNDS;
     }
 
     /// Whether the process has lately stood still, so that it is worth watching for that closely.
@@ -184,8 +180,10 @@ impl Slowness {
 
     /// Whether clients should enter by other hosts. Most must be prompt, which a host ceases to be
     /// three rounds before it struggles. So a fleet that is slow as a whole keeps all its entrances.
-    pub fn is_slower_than(&self, peers: Peers) -> bool {
-        self.is_struggling && peers.room.prompt_hosts * 2 > peers.fleet
+    /// Only a host that `was_slower` stays so until it is prompt: one that recovers with its peers may trail them.
+    pub fn is_slower_than(&self, peers: Peers, was_slower: bool) -> bool {
+        let one_in = if was_slower { 4 } else { 2 };
+        self.long_waits() * one_in > PACE_ROUNDS && peers.room.prompt_hosts * 2 > peers.fleet
     }
 
     /// Notes how well the bucket takes this host's renewals just now.
