@@ -14,7 +14,8 @@ While one checkout's fleet was stopped, commands in its folder went to another c
 
 ## Fix
 
-If the working directory, or one above it, has a fleet's `.roost`, only that fleet or the given token's is taken. Otherwise the command says which fleet is not running.
+If the working directory, or one above it, has a fleet's `.roost`, only that fleet is taken, or one that has made the given token itself. Otherwise the command says which fleet is not running.
+The first fix trusted any token, and a separate test got past it with one that both fleets had been started with.
 
 ## Tests
 

@@ -18,8 +18,9 @@ Only a host that has been slower than most stays so until it is prompt. To becom
 
 ## Test
 
-That scenario failed without the fix, in its third schedule. About one in seven other schedules failed it on the build before, too. Most of those fail at the onset, which this
-does not mend: a slow peer is still counted as prompt some 3.5 s after it became slow.
+That scenario failed without the fix, in its third schedule. About one in seven other schedules failed it on the build before, too. Most of those failed at the onset: a slow peer
+was still counted as prompt some 3.5 s after it became slow. It said so only after three late rounds, and that news takes up to three more, which is when a host begins to struggle.
+So a host is now no longer prompt as soon as its latest wait was long.
 
 ## Cost
 

@@ -21,6 +21,8 @@ That file is left out of the hash, or keeping a seed would draw new ones. It beg
 A seed fixes the choices, and not the timing of real processes. The stages in real time can still differ between two runs. A seed of the simulator also means another history once the
 product has changed, so a bug still needs a scenario of its own.
 
-## A wrong guess
+## Wrong guesses
+
+A trial that had failed with the present seed was run twice under one name, and the run that passed hid the one that failed. A separate reading found that.
 
 Git does not honour an excluded path that is absolute when it is given beside `.`, so the first version hashed the list of failed seeds too. Its test caught that.

@@ -8,7 +8,7 @@
 //!
 //! | long waits in the last 10 rounds | it |
 //! | --- | --- |
-//! | 3 | is no longer prompt, so no peer resigns in its favour |
+//! | 3, or the latest | is no longer prompt, so no peer resigns in its favour |
 //! | 5 | reports so much pressure that its busiest Linux machines move, by `background/shed.rs` |
 //! | 6 | *struggles:* it fails its health check, and says that it may resign |
 //! | 8 | resigns, when its turn comes |
@@ -123,6 +123,12 @@ pub(super) struct Waits {
     pub stall: Duration,
 }
 
+impl Waits {
+    fn is_long(&self) -> bool {
+        self.delay.max(self.stall) > SLOW_DELAY
+    }
+}
+
 /// A host's recent delays, and what it has made of them.
 #[derive(Default)]
 pub(super) struct Slowness {
@@ -179,7 +185,7 @@ impl Slowness {
     }
 
     /// Whether clients should enter by other hosts. Most must be prompt, which a host ceases to be
-    /// three rounds before it struggles. So a fleet that is slow as a whole keeps all its entrances.
+    /// five rounds before it struggles, and the news takes three. So a fleet that is slow as a whole keeps all its entrances.
     /// Only a host that `was_slower` stays so until it is prompt: one that recovers with its peers may trail them.
     pub fn is_slower_than(&self, peers: Peers, was_slower: bool) -> bool {
         let one_in = if was_slower { 4 } else { 2 };
@@ -207,7 +213,7 @@ impl Slowness {
 
     /// In how many of the last rounds it waited for long.
     pub fn long_waits(&self) -> usize {
-        self.rounds.iter().filter(|it| it.delay.max(it.stall) > SLOW_DELAY).count()
+        self.rounds.iter().filter(|it| it.is_long()).count()
     }
 
     fn is_slow(&self) -> bool {
@@ -222,6 +228,7 @@ impl Slowness {
     fn is_prompt(&self) -> bool {
         let is_late = |it: &&Waits| it.delay > PROMPT_DELAY || it.stall > SLOW_DELAY / 2;
         self.rounds.iter().filter(is_late).count() * 4 <= PACE_ROUNDS
+            && !self.rounds.back().is_some_and(Waits::is_long)
             && self.renewals == Renewals::Timely
     }
 

@@ -382,18 +382,20 @@ pub fn only_dev(token: Option<&str>) -> anyhow::Result<DevFleet> {
     let same_token = |dev: &DevFleet| Some(dev.token.as_str()) == token;
     let same_place =
         |dev: &DevFleet| dev.dir.parent() == here.as_deref() || Some(&dev.dir) == own.as_ref();
-    let mut has_clue = false;
-    for clue in [&same_token as &dyn Fn(&DevFleet) -> bool, &same_place] {
-        if running.iter().any(clue) {
-            running.retain(clue);
-            has_clue = true;
-        }
-    }
-    if let Some(own) = own.filter(|_| !has_clue && !running.is_empty()) {
-        let own = own.display();
+    // A token that was exported is that of every fleet which was started with it.
+    let is_given = |dev: &DevFleet| same_token(dev) && dev.has_own_token();
+    if let Some(own) = own.as_deref().map(std::path::Path::display)
+        && !running.is_empty()
+        && !running.iter().any(|dev| same_place(dev) || is_given(dev))
+    {
         bail!(
             "the fleet in {own} is not running: start `roost dev` there, or set ROOST_URL to another"
         );
+    }
+    for clue in [&same_token as &dyn Fn(&DevFleet) -> bool, &same_place] {
+        if running.iter().any(clue) {
+            running.retain(clue);
+        }
     }
     if running.len() > 1 {
         let urls: Vec<_> = running.iter().flat_map(|dev| dev.urls.first().cloned()).collect();

@@ -32,6 +32,11 @@ impl DevFleet {
         homes.find(|it| it.join("cluster-key").exists())?.canonicalize().ok()
     }
 
+    /// Whether it has made its token itself, so that the token names this fleet alone.
+    pub fn has_own_token(&self) -> bool {
+        fs::read_to_string(self.dir.join("token")).is_ok_and(|it| it.trim() == self.token)
+    }
+
     /// Lets other commands find this fleet, until the result is dropped.
     pub fn register(&self) -> anyhow::Result<NamedTempFile> {
         let folder = folder();

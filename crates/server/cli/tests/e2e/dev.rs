@@ -162,10 +162,12 @@ async fn a_folder_whose_fleet_is_stopped_does_not_get_another_folders() {
     let (scratch, below) = (scratch.path(), &scratch.path().join("one/src"));
     std::fs::create_dir_all(below).unwrap();
     Dev::start(&mut dev(scratch, "one/.roost", port)).await.press_ctrl_c().await;
-    let other = Dev::start(&mut dev(scratch, "two/.roost", port)).await;
+    let exported = "a-token-that-every-fleet-here-takes";
+    let other = Dev::start(dev(scratch, "two/.roost", port).env("ROOST_TOKEN", exported)).await;
     succeeds(&mut roost(scratch, "create vole")).await;
-    for folder in [below, below.parent().unwrap()] {
-        let complaint = fails(roost(scratch, "rm vole").current_dir(folder)).await;
+    for (folder, token) in [(&**below, ""), (below.parent().unwrap(), exported)] {
+        let mut remove = roost(scratch, "rm vole");
+        let complaint = fails(remove.current_dir(folder).env("ROOST_TOKEN", token)).await;
         assert!(complaint.contains("one/.roost is not running"), "{complaint}");
     }
     succeeds(roost(scratch, "rm vole").current_dir(scratch.join("two"))).await;
