@@ -15,6 +15,7 @@ Paused guests were bounded by their memory alone.
 ## Fix
 
 As for [tasks](L3002-host-aborts-at-its-limit-of-tasks.md). The size of `/proc/self/fd` is the number in use, so clients' connections and the bucket's count too.
+At first strangers' idle WebSockets could therefore have every wake refused, which `idle_websockets_to_a_public_machine_cannot_lock_a_host` showed. Running guests now always get an eighth.
 
 ## Tests
 

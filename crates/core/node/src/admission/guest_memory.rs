@@ -39,6 +39,7 @@ struct State {
     host: Option<HostMemory>,
     /// The same.
     handles: Option<HostHandles>,
+    running_guests: u64,
     spare_mib: u32,
     /// The machines that were put to sleep for lack of memory, each with its epoch and its size then.
     shed: BTreeMap<Name, (Epoch, u64)>,
@@ -152,6 +153,7 @@ impl GuestMemory {
             return Err(refuse_start().code.because(why));
         }
         state.count_handles(is_linux(settings), u64::saturating_sub);
+        state.running_guests += 1;
         state.host.iter_mut().for_each(|host| host.available_bytes -= bytes);
         Ok(())
     }
@@ -164,9 +166,9 @@ impl GuestMemory {
     }
 
     /// Takes a new reading of the descriptors and tasks.
-    pub fn note_handles(&self, handles: Option<HostHandles>) {
+    pub fn note_handles(&self, handles: Option<HostHandles>, running_guests: u64) {
         let mut state = self.state.lock();
-        state.handles = handles;
+        (state.handles, state.running_guests) = (handles, running_guests);
         self.free_handles(&mut state, None);
     }
 
@@ -184,7 +186,7 @@ impl GuestMemory {
                 let chosen = self.choose(state, &mut missing, 0, taken);
                 self.kill(state, chosen, handle.plural());
             }
-            handle.shortfall(state.handles, 1, extra) > 0
+            handle.refuses(state.handles, state.running_guests, extra)
         })
     }
 
@@ -203,7 +205,7 @@ impl GuestMemory {
         let spare_mib = |reserves| {
             // Paused guests give way before one reserve is reached, so only a full host is near that.
             let lacks = |it: &Handle| {
-                it.shortfall(state.handles, 1, (reserves - 1) * it.per_guest(true)) > 0
+                it.refuses(state.handles, state.running_guests, (reserves - 1) * it.per_guest(true))
             };
             if Handle::ALL.iter().any(lacks) {
                 return 0;

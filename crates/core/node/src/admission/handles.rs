@@ -4,8 +4,8 @@
 use roost_driver::{Allowance, HostHandles};
 
 use crate::tuning::admission::{
-    LINUX_DESCRIPTORS, LINUX_TASKS, MIN_RESERVE_TASKS, PROBE_DESCRIPTORS, PROBE_TASKS,
-    RESERVE_ONE_IN,
+    GUESTS_DESCRIPTORS_ONE_IN, LINUX_DESCRIPTORS, LINUX_TASKS, MIN_RESERVE_TASKS,
+    PROBE_DESCRIPTORS, PROBE_TASKS, RESERVE_ONE_IN,
 };
 
 #[derive(Clone, Copy)]
@@ -39,6 +39,16 @@ impl Handle {
             Self::Descriptor => &mut host.descriptors,
             Self::Task => &mut host.tasks,
         }
+    }
+
+    /// Whether a guest that takes so many, beside the `running` ones, has no room. Strangers' connections can use
+    /// the reserve up, so guests are never refused the share of descriptors that those cannot take.
+    pub fn refuses(self, host: Option<HostHandles>, running: u64, per_guest: u64) -> bool {
+        let own_share = match (self, host) {
+            (Self::Descriptor, Some(host)) => host.descriptors.total / GUESTS_DESCRIPTORS_ONE_IN,
+            _ => 0,
+        };
+        self.shortfall(host, 1, per_guest) > 0 && (running + 1) * per_guest > own_share
     }
 
     /// How many are missing for so many `reserves` to be free, and `extra` beside them.

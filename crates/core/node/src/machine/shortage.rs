@@ -27,7 +27,7 @@ impl Machines {
             let (env, driver) = (&machines.env, &machines.host.parts.driver);
             let (memory, mut growth) = (&machines.guest_memory, Growth::default());
             loop {
-                memory.note_handles(driver.handles());
+                memory.note_handles(driver.handles(), machines.summary().running.into());
                 if memory.update(driver.memory()) && machines.lease().is_live() {
                     machines.advertise();
                 }

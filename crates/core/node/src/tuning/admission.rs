@@ -110,6 +110,8 @@ pub const LINUX_START_BYTES: u64 = 128 << 20;
 pub const PROBE_START_BYTES: u64 = 128 << 10;
 pub const LINUX_DESCRIPTORS: u64 = 18;
 pub const PROBE_DESCRIPTORS: u64 = 4;
+/// Clients' connections may take six eighths of the descriptors, and guests' own one more.
+pub const GUESTS_DESCRIPTORS_ONE_IN: u64 = 8;
 pub const LINUX_TASKS: u64 = 5;
 pub const PROBE_TASKS: u64 = 1;
 /// The host's own threads grow by up to this many under load, however few guests it has.
