@@ -163,7 +163,7 @@ struct Walker {
     ancestors: Mutex<BTreeMap<(LogName, Position), Ancestor>>,
 }
 
-/// A machine or a volume, living or deleted, as a fork of one of its shares relies on it.
+/// A machine, a volume or an image, living or deleted, as a fork of one of its shares relies on it.
 #[derive(Clone)]
 struct Ancestor {
     birth: Birth,
@@ -283,13 +283,18 @@ impl Walker {
             if !is_pinned {
                 problems.push(Problem::NoPin(pin));
             }
-            problems.extend(self.check_ancestors(log, record).await?);
+            let inherited = record.ancestors_packs(log).collect();
+            problems.extend(self.check_ancestors(record.origin(), inherited).await?);
         }
         if let Some(image) = record.image()
-            && let Some(pin) = image.parent.as_ref().map(|it| pin_key_of(it, log, image.birth))
-            && !self.exists(&pin).await?
+            && let Some(origin) = &image.parent
         {
-            problems.push(Problem::NoPin(Some(pin)));
+            let pin = pin_key_of(origin, log, image.birth);
+            if !self.exists(&pin).await? {
+                problems.push(Problem::NoPin(Some(pin)));
+            }
+            let inherited = image.snapshot.packs().filter(|pack| !image.birth.owns(log, pack));
+            problems.extend(self.check_ancestors(Some(origin), inherited.collect()).await?);
         }
         if let Some(birth) = record.birth().filter(|_| tail.objects.iter().any(is_mark)) {
             match self.fence.check_closing_mark(log, birth.position, CLASS).await {
@@ -309,12 +314,11 @@ impl Walker {
     /// have the share, and one that was deleted must still have its own pin.
     async fn check_ancestors(
         &self,
-        log: &LogName,
-        record: &Record,
+        origin: Option<&Origin>,
+        mut inherited: BTreeSet<PackId>,
     ) -> Result<Option<Problem>, FenceError> {
-        let mut inherited: BTreeSet<_> = record.ancestors_packs(log).collect();
-        let (mut next, mut seen) = (record.origin().cloned(), BTreeSet::new());
-        while let Some(origin) = next.filter(|it| it.parent.kind == log.kind)
+        let (mut next, mut seen) = (origin.cloned(), BTreeSet::new());
+        while let Some(origin) = next
             && !inherited.is_empty()
             // A log that was lost and begun again can make a machine its own ancestor.
             && seen.insert((origin.parent.clone(), origin.parent_birth))
@@ -333,7 +337,7 @@ impl Walker {
         Ok(None)
     }
 
-    /// The machine that `origin` names. None if its log is damaged, which its own check reports.
+    /// The parent that `origin` names. None if its log is damaged, which its own check reports.
     async fn ancestor(&self, origin: &Origin) -> Result<Option<Ancestor>, FenceError> {
         let key = (origin.parent.clone(), origin.share);
         if let Some(known) = self.ancestors.lock().get(&key) {
@@ -354,7 +358,10 @@ impl Walker {
         let life = Intent { log: of.parent.clone(), position: of.parent_birth };
         let (left, is_deleted) = match self.fence.birth_outcome(&life, CLASS).await? {
             BirthOutcome::Pending => (None, false),
-            BirthOutcome::Alive(tail) => (Some(tail.record.tombstone()), false),
+            BirthOutcome::Alive(tail) => match tail.record.image() {
+                Some(image) => (Some(image.tombstone(&life.log)), false),
+                None => (Some(tail.record.tombstone()), false),
+            },
             BirthOutcome::Over(tail) => {
                 (self.fence.find_tombstone(&life, &tail).await?.map(|(_, _, it)| it), true)
             }

@@ -162,3 +162,27 @@ async fn check_the_only_problem_names(lab: &Lab, key: &str) {
     assert!(problems.len() == 1 && problems[0].as_str().unwrap().contains(key), "{report}");
     assert_eq!(output.status.code(), Some(1));
 }
+
+#[tokio::test]
+async fn a_lost_pin_of_one_of_an_imports_pools_on_another_is_reported() {
+    let (from, to) = tokio::join!(Lab::start(1), Lab::start(0));
+    let client = from.client(0);
+    client.make("vole").await;
+    for (pages, forks) in [(100..120, ["a", "b"]), (200..220, ["c", "d"])] {
+        client.fill("vole", Memory, pages, 1).await;
+        client.suspend("vole").await.unwrap();
+        for fork in forks {
+            client.fork("vole", fork, None).await.unwrap();
+        }
+    }
+    let file = from.dir().join("backup.tar").display().to_string();
+    succeeds(&mut crate::backups::on_bucket(&from, &format!("export {file}"))).await;
+    succeeds(&mut crate::backups::on_bucket(&to, &format!("import {file}"))).await;
+    succeeds(&mut fsck(&to)).await;
+
+    let pins = to.objects("forks/").await;
+    let (pin, _) = pins.into_iter().find(|(key, _)| key.matches("-import").count() == 2).unwrap();
+    to.store.delete(std::slice::from_ref(&pin)).await.unwrap();
+    let said = String::from_utf8(fsck(&to).output().await.unwrap().stdout).unwrap();
+    assert!(said.contains(&format!("Write an empty object at {pin}")), "{said}");
+}
