@@ -16,6 +16,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, ensure};
 use roost_init::HOME;
 
+use crate::inventory::Inventory;
 use crate::oci::{Allowance, Limited};
 use crate::tuning::{MAX_ARCHIVE_NAMES, MAX_ATTRIBUTE_BYTES};
 use roost_agent::archive::members::{self, Member, Members, Records};
@@ -86,8 +87,13 @@ fn quoted(text: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
 }
 
 /// The attributes, access lists and late date of each file that has any, by its absolute path. This
-/// also refuses an archive that is far too large for its disk, before any of it is unpacked.
-pub fn read(archive: impl Read, disk_bytes: u64) -> anyhow::Result<BTreeMap<Vec<u8>, Records>> {
+/// also refuses an archive that is far too large for its disk, before any of it is unpacked, and
+/// fills its `inventory`.
+pub fn read(
+    archive: impl Read,
+    disk_bytes: u64,
+    inventory: &mut Inventory,
+) -> anyhow::Result<BTreeMap<Vec<u8>, Records>> {
     let mut allowance = Allowance::for_disk(disk_bytes);
     let archive = Limited(archive, &mut allowance);
     let (mut members, mut files, mut total_bytes) = (Members::new(archive), BTreeMap::new(), 0);
@@ -107,7 +113,11 @@ pub fn read(archive: impl Read, disk_bytes: u64) -> anyhow::Result<BTreeMap<Vec<
         }
         // A later member replaces an earlier one of its name.
         files.remove(&path);
-        if !records.is_empty() && !Path::new(OsStr::from_bytes(&path)).starts_with(HOME) {
+        if Path::new(OsStr::from_bytes(&path)).starts_with(HOME) {
+            continue;
+        }
+        inventory.add(&path, header.entry_type())?;
+        if !records.is_empty() {
             total_bytes +=
                 path.len() + records.iter().map(|(k, v)| k.len() + v.len()).sum::<usize>();
             ensure!(total_bytes <= MAX_ATTRIBUTE_BYTES, "there are too many");
@@ -141,8 +151,11 @@ mod tests {
                 tar.append_data(&mut header(tar::EntryType::Regular, 0o644, size), path, data)
                     .unwrap();
             }
-            let error =
-                format!("{:#}", read(&tar.into_inner().unwrap()[..], 10 << 20).unwrap_err());
+            let mut inventory = Inventory::new(&std::env::temp_dir()).unwrap();
+            let error = format!(
+                "{:#}",
+                read(&tar.into_inner().unwrap()[..], 10 << 20, &mut inventory).unwrap_err()
+            );
             assert!(error.contains(expected), "{error}");
         }
     }

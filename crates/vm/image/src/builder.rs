@@ -9,10 +9,9 @@ use anyhow::{Context, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use parking_lot::Mutex;
 use roost_agent::protocol::FORGET_PATH;
-use roost_chunks::{Draft, Manifest, PageRun, PageSet, Space};
-use roost_driver::{Disk, DiskError, Gate, Guest, GuestError, Launch};
+use roost_chunks::{Draft, Manifest, PageRun, Space};
+use roost_driver::{Gate, Guest, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::{DeviceState, Image, Resume, Snapshot, State};
 use roost_init::protocol::Role;
@@ -27,9 +26,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::free_blocks::Frozen;
 use crate::recipe::linux_settings;
+pub use crate::root_disk::RootDisk;
 use crate::tuning::{
     COMMAND_TIMEOUT, COMMIT_AT_PAGES, MAX_WAIT_FOR_QUIET, QUIET_CPU_TIME, QUIET_INTERVAL,
-    READ_BYTES, SYNC_TIMEOUT, WARM_UP_WAKES,
+    READ_BYTES, START_ATTEMPTS, SYNC_TIMEOUT, WARM_UP_WAKES,
 };
 use crate::workshop::{Stored, Workshop};
 
@@ -110,8 +110,10 @@ impl Builder {
 
     /// Boots the disk. The guest's memory becomes the image's.
     pub async fn boot(&mut self, network: Network) -> anyhow::Result<Arc<dyn Guest>> {
-        self.memory = self.shop.open(&Manifest::default(), self.image.shape.memory_mib);
-        self.start(Role::Image.name(0), self.memory.clone(), None, network).await
+        let (guest, memory) =
+            self.boot_as(Role::Image, self.image.shape.memory_mib, network).await?;
+        self.memory = memory;
+        Ok(guest)
     }
 
     /// The same, for a guest of this much memory, which will not be saved.
@@ -121,8 +123,52 @@ impl Builder {
         network: Network,
     ) -> anyhow::Result<Arc<dyn Guest>> {
         let memory_mib = self.image.shape.memory_mib.max(least_memory_mib);
-        let memory = self.shop.open(&Manifest::default(), memory_mib);
-        self.start(Role::Helper.name(0), memory, None, network).await
+        Ok(self.boot_as(Role::Helper, memory_mib, network).await?.0)
+    }
+
+    /// A boot has a deadline, which an outage can use up. It is then begun again, from the disk as it was.
+    async fn boot_as(
+        &mut self,
+        role: Role,
+        memory_mib: u32,
+        network: Network,
+    ) -> anyhow::Result<(Arc<dyn Guest>, Space)> {
+        let (unbooted, mut attempts) = (self.image.snapshot.disk.clone(), 1..START_ATTEMPTS);
+        loop {
+            let (memory, stalls) =
+                (self.shop.open(&Manifest::default(), memory_mib), self.disk.stalls());
+            match self.start(role.name(0), memory.clone(), None, network).await {
+                Err(error)
+                    if (self.disk.stalls() > stalls || may_pass(&error))
+                        && attempts.next().is_some() =>
+                {
+                    self.await_bucket().await?;
+                    self.image.snapshot.disk = unbooted.clone();
+                    self.disk = Arc::new(RootDisk::of(&self.shop, &self.image));
+                }
+                booted => return Ok((booted?, memory)),
+            }
+        }
+    }
+
+    /// Resumes the image's memory, without outbound network.
+    async fn wake(&mut self, name: Name, devices: Bytes) -> anyhow::Result<Arc<dyn Guest>> {
+        let mut attempts = 1..START_ATTEMPTS;
+        loop {
+            let (memory, devices) = (self.memory.clone(), Some(devices.clone()));
+            match self.start(name.clone(), memory, devices, Network::Closed).await {
+                Err(error) if may_pass(&error) && attempts.next().is_some() => {
+                    self.await_bucket().await?
+                }
+                woken => return woken,
+            }
+        }
+    }
+
+    async fn await_bucket(&self) -> roost_types::Result<()> {
+        sleep(SHORT_PAUSE).await;
+        let name = &self.writer.log().name().name;
+        self.shop.retried(|| self.shop.last_record(name)).await.map(drop)
     }
 
     /// Resumes the guest that it began with, without outbound network, or else boots with `network`.
@@ -151,7 +197,7 @@ impl Builder {
 
     /// Runs a command in `guest`, which waits for its `/etc/rc.ready`.
     async fn await_agent(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
-        let ran = timeout(COMMAND_TIMEOUT, run_a_command(guest));
+        let ran = self.disk().within(COMMAND_TIMEOUT, run_a_command(guest));
         self.during(async { ran.await.context("its agent does not answer")? }).await
     }
 
@@ -165,10 +211,7 @@ impl Builder {
                     Some(GuestError::CannotResume(_) | GuestError::StaleImage(_))
                 )
             };
-            match self
-                .start(role.name(0), self.memory.clone(), Some(devices), Network::Closed)
-                .await
-            {
+            match self.wake(role.name(0), devices).await {
                 Err(error) if is_final(&error) && !is_unsynced => {}
                 resumed => return resumed.map(Some),
             }
@@ -230,7 +273,7 @@ impl Builder {
     }
 
     async fn sync(&mut self, guest: &dyn Guest) -> anyhow::Result<()> {
-        let synced = timeout(SYNC_TIMEOUT, guest.flush_caches());
+        let synced = self.disk().within(SYNC_TIMEOUT, guest.flush_caches());
         self.during(async { Ok(synced.await.context("it does not write its cache out")??) }).await
     }
 
@@ -271,23 +314,16 @@ impl Builder {
         for wake in 0..=WARM_UP_WAKES {
             if wake > 0 {
                 // Each wake has a new name, as a machine that starts from the image will.
-                guest = self
-                    .start(
-                        Role::Image.name(wake),
-                        self.memory.clone(),
-                        Some(devices),
-                        Network::Closed,
-                    )
-                    .await?;
+                guest = self.wake(Role::Image.name(wake), devices).await?;
             }
             self.await_agent(&*guest).await?;
-            let forgetting = timeout(COMMAND_TIMEOUT, forget_commands(&*guest));
+            let forgetting = self.disk().within(COMMAND_TIMEOUT, forget_commands(&*guest));
             has_forgotten = self
                 .during(async { forgetting.await.context("its agent does not answer")? })
                 .await?;
             guest.hang_up();
             self.sync(&*guest).await?;
-            let captured = timeout(SYNC_TIMEOUT, guest.capture());
+            let captured = self.disk().within(SYNC_TIMEOUT, guest.capture());
             devices =
                 self.during(async { Ok(captured.await.context("it does not stop")??) }).await?;
             self.image.snapshot.platform = guest.platform();
@@ -301,7 +337,8 @@ impl Builder {
 
     /// Notes beside the kernel what its guests have read so far, for later boots to read ahead.
     pub async fn note_boot_reads(&self, guest: &dyn Guest) -> anyhow::Result<()> {
-        timeout(COMMAND_TIMEOUT, run_a_command(guest))
+        self.disk()
+            .within(COMMAND_TIMEOUT, run_a_command(guest))
             .await
             .context("its agent does not answer")??;
         // The kernel of an older image keeps the reads that it has.
@@ -369,6 +406,11 @@ impl Builder {
     }
 }
 
+/// Whether a guest that could not be started may be later.
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(GuestError::is_retryable)
+}
+
 /// An image's machines may be anybody's, and are not to be told of its maker's commands. This says whether
 /// the agent knows the call.
 async fn forget_commands(guest: &dyn Guest) -> anyhow::Result<bool> {
@@ -404,46 +446,6 @@ fn data_of(file: &File, size: u64) -> impl Iterator<Item = anyhow::Result<(u64, 
         let first = u64::from(BOOT_AREA_MIB) * PAGES_PER_MIB + start / PAGE_BYTES as u64;
         Some(file.read_exact_at(&mut pages, start).map(|()| (first, pages)).map_err(Into::into))
     })
-}
-
-/// The root disk of an image that is being made.
-pub struct RootDisk {
-    space: Space,
-    /// The pages that guests have read.
-    reads: Mutex<PageSet>,
-}
-
-impl RootDisk {
-    pub(crate) fn of(shop: &Workshop, image: &Image) -> Self {
-        Self {
-            space: shop.open(&image.snapshot.disk, image.shape.disk_mib),
-            reads: Mutex::default(),
-        }
-    }
-}
-
-#[async_trait]
-impl Disk for RootDisk {
-    fn pages(&self) -> u64 {
-        self.space.pages()
-    }
-
-    async fn read(&self, runs: &[PageRun], out: &mut [u8]) -> Result<(), DiskError> {
-        runs.iter().for_each(|run| self.reads.lock().insert(run.pages()));
-        Ok(self.space.read_or_stall(runs, out).await?)
-    }
-
-    async fn write(&self, first: u64, data: &[u8]) -> Result<(), DiskError> {
-        while self.space.unsaved_pages() >= 2 * COMMIT_AT_PAGES {
-            sleep(SHORT_PAUSE).await;
-        }
-        self.space.write(first, data);
-        Ok(())
-    }
-
-    async fn sync(&self) -> Result<(), DiskError> {
-        Ok(())
-    }
 }
 
 /// A build's guest belongs to no machine, so no lease covers what it sends.

@@ -23,6 +23,7 @@ use crate::debian::{Debian, INTERPRETER, Packages};
 use crate::filesystem::{self, ARCHIVE};
 use crate::names::Title;
 use crate::recipe::Sizes;
+use crate::records::bids::Bids;
 use crate::records::log::Log;
 use crate::records::{Order, Phase};
 use crate::tools::Progress;
@@ -157,11 +158,15 @@ impl Direct {
         let shop = Arc::new(Workshop::new(env, bucket, chunks, Arc::new(driver), work, None));
         let made = match shop.find(name).await.context("cannot use the bucket")? {
             _ if self.replaces => self.replace(&shop, scratch.path()).await,
-            None => self.make(&shop, scratch.path()).await,
+            None => self.make(&shop, scratch.path()).await.with_context(|| self.failure()),
             Some(_) => bail!("there is already an image {name}; --replace moves its name"),
         };
         fence.give_notice().await;
-        made.with_context(|| format!("cannot make image {name}"))
+        made
+    }
+
+    fn failure(&self) -> String {
+        format!("cannot make image {}", self.name)
     }
 
     fn sizes(&self) -> Sizes {
@@ -175,10 +180,16 @@ impl Direct {
 
     /// Builds under the image's own name.
     async fn make(&self, shop: &Arc<Workshop>, scratch: &Path) -> anyhow::Result<()> {
-        let build = Some(shop.records.new_id().into_bytes());
-        let first = Image { build, ..Image::blank(self.sizes().or_default()) };
+        let (id, earlier) = (shop.records.new_id(), shop.idle_bidders(&self.name).await?);
+        let first =
+            Image { build: Some(id.into_bytes()), ..Image::blank(self.sizes().or_default()) };
         let mut builder = Builder::begin(shop, &self.name, &first).await?;
-        if let Err(error) = self.fill(shop, &mut builder, scratch).await {
+        let overtake = |bids: &mut Bids| bids.overtake_without_bid(&earlier, id);
+        let filled = async {
+            self.fill(shop, &mut builder, scratch).await?;
+            anyhow::Ok(shop.retried(|| shop.records.change_bids(&self.name, overtake)).await?)
+        };
+        if let Err(error) = filled.await {
             // If the tombstone cannot be written, the next image of this name writes it.
             let _ = tokio::time::timeout(REQUEST_DEADLINE, builder.abandon()).await;
             return Err(error);
@@ -191,7 +202,8 @@ impl Direct {
     async fn replace(&self, shop: &Arc<Workshop>, scratch: &Path) -> anyhow::Result<()> {
         let titles = vec![Title::from(&self.name)];
         let order = Order { titles, replaces: true, sizes: self.sizes(), ..Order::default() };
-        let id = shop.take_order(&shop.record_order(order, None).await?).await?.0.id;
+        let taken = async { shop.take_order(&shop.record_order(order, None).await?).await };
+        let id = taken.await.with_context(|| self.failure())?.0.id;
         let work = async {
             let first =
                 Image { build: Some(id.into_bytes()), ..Image::blank(self.sizes().or_default()) };
@@ -199,8 +211,12 @@ impl Direct {
             self.fill(shop, &mut builder, scratch).await?;
             builder.finish().await
         };
-        match shop.supervise(id, &Log::new(id, shop.records.clone()), work).await?.phase {
-            Phase::Failed(failure) => bail!(failure.message),
+        let ended = shop.supervise(id, &Log::new(id, shop.records.clone()), work).await;
+        let name = &self.name;
+        let unknown =
+            || format!("cannot tell how the build has ended, and {name} may yet be replaced");
+        match ended.with_context(unknown)?.phase {
+            Phase::Failed(failure) => Err(anyhow::anyhow!(failure.message).context(self.failure())),
             _ => Ok(()),
         }
     }

@@ -19,6 +19,7 @@ use roost_qemu::{Boot, run_e2fsprogs};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 
+use crate::inventory::{Inventory, check_exists};
 use crate::own_programs::add_own_programs;
 use crate::tools::{read_archive, run};
 use crate::tuning::{MAX_TEXT_BYTES, READ_BYTES};
@@ -65,12 +66,17 @@ pub async fn make(workspace: &Path, boot: &Boot, size_mib: u32) -> anyhow::Resul
     fs::create_dir(workspace.join("scratch"))?;
     // First, since the archive's links could lead later writes out of the directory.
     let (home, boot) = (root.join(HOME.trim_start_matches('/')), boot.clone());
-    tokio::task::spawn_blocking(move || add_own_programs(&home, &boot)).await??;
+    let add = {
+        let home = home.clone();
+        move || add_own_programs(&home, &boot)
+    };
+    let own = tokio::task::spawn_blocking(add).await??;
     fs::set_permissions(&root, Permissions::from_mode(0o755))?;
 
     let mut unpacker = tokio::process::Command::from(roost_qemu::jailed(UNPACKER, workspace));
     unpacker.arg(size_mib.to_string()).stdin(Stdio::null()).kill_on_drop(true);
     run(&mut unpacker, &indicatif::ProgressBar::hidden()).await?;
+    own.iter().try_for_each(|path| check_exists(&home, path))?;
     // A disk may take a write and fail it later, which only a sync tells.
     let synced = tokio::fs::File::from_std(disk.try_clone()?).sync_data().await;
     synced.context("cannot keep it on the host's disk")?;
@@ -100,13 +106,18 @@ fn make_in_jail(size_mib: u32) -> anyhow::Result<()> {
         true => Some(oci::flatten_layers(LAYERS.as_ref(), output, disk_bytes, scratch)?),
         false => read_archive(ARCHIVE, |input| oci::flatten(input, output, disk_bytes, scratch))??,
     };
+    let mut inventory = Inventory::new(scratch)?;
     if let Some(defaults) = &defaults {
-        fs::write(format!("/root{HOME}/{}", defaults::FILE), serde_json::to_vec(defaults)?)?;
+        let path = format!("{HOME}/{}", defaults::FILE);
+        fs::write(format!("/root{path}"), serde_json::to_vec(defaults)?)?;
+        inventory.add(path.as_bytes(), tar::EntryType::Regular)?;
     }
     let files = if defaults.is_some() { flat } else { ARCHIVE };
-    let attributes = read_archive(files, |archive| attributes::read(archive, disk_bytes))??;
+    let attributes =
+        read_archive(files, |archive| attributes::read(archive, disk_bytes, &mut inventory))??;
 
-    unpack_and_format(files, size_mib)?;
+    let formatted = unpack_and_format(files, size_mib);
+    inventory.check("/root".as_ref()).and(formatted)?;
     let report = Report { defaults, warning: attributes::set(&attributes)? };
     let json = serde_json::to_vec(&report)?;
     ensure!(json.len() as u64 <= 2 * MAX_TEXT_BYTES, "its settings are too long");

@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::io::Read;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use anyhow::Context;
@@ -20,10 +20,10 @@ pub fn program() -> Vec<u8> {
     program
 }
 
-/// Makes the directory `home`, and fills it. This blocks.
-pub(crate) fn add_own_programs(home: &Path, boot: &Boot) -> anyhow::Result<()> {
-    let mut supplies = tar::Archive::new(GzDecoder::new(&boot.supplies[..]));
-    supplies.unpack(home).context("cannot unpack the kernel's modules")?;
+/// Makes the directory `home`, fills it, and returns the paths within it. This blocks.
+pub(crate) fn add_own_programs(home: &Path, boot: &Boot) -> anyhow::Result<Vec<PathBuf>> {
+    let supplies = || tar::Archive::new(GzDecoder::new(&boot.supplies[..]));
+    supplies().unpack(home).context("cannot unpack the kernel's modules")?;
     // Only a host of format 6 runs this copy. Any later one supplies its own.
     fs::write(home.join(FILE), program())?;
     for link in LINKS {
@@ -32,7 +32,11 @@ pub(crate) fn add_own_programs(home: &Path, boot: &Boot) -> anyhow::Result<()> {
     for path in [home, &home.join(FILE)] {
         fs::set_permissions(path, Permissions::from_mode(0o755))?;
     }
-    Ok(())
+    let mut paths = Vec::from_iter(LINKS.iter().chain([&FILE]).map(PathBuf::from));
+    for entry in supplies().entries()? {
+        paths.push(entry?.path()?.into());
+    }
+    Ok(paths)
 }
 
 /// Tells this build's init and agent from any other's.

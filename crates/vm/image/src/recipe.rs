@@ -1,7 +1,8 @@
 //! What a build is to do, whether it came as a reference, a Dockerfile or one of E2B's templates.
 
+use roost_node::{MachineInfo, Target};
 use roost_qemu::BOOT_AREA_MIB;
-use roost_types::{Code, Name, Pairs, Result, Settings, Shape};
+use roost_types::{Code, Life, Name, Pairs, Result, Settings, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::dockerfile::{Budget, Word};
@@ -115,7 +116,27 @@ pub enum Source {
     /// The end of an earlier stage.
     Stage(usize),
     /// A machine, as it is now.
-    Machine(Name),
+    Machine(Original),
+}
+
+/// The machine that a build is to copy. Another may have its name by the time that the build has its turn.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Original {
+    pub(crate) name: Name,
+    life: Life,
+}
+
+impl Original {
+    /// This very machine.
+    pub fn of(machine: MachineInfo) -> Result<Self> {
+        let MachineInfo { name, life, .. } = machine;
+        let unknown = || Code::Unavailable.because(format!("machine {name} cannot be reached"));
+        Ok(Self { life: life.ok_or_else(unknown)?, name })
+    }
+
+    pub(crate) fn target(&self) -> Target<'_> {
+        Target { life: Some(self.life), ..Target::from(&self.name) }
+    }
 }
 
 /// One instruction.

@@ -22,6 +22,10 @@ pub const MAX_WAIT_FOR_QUIET: Duration = Duration::from_secs(5);
 /// It is done once it uses no more CPU time than this in one interval.
 pub const QUIET_CPU_TIME: Duration = Duration::from_millis(30);
 pub const QUIET_INTERVAL: Duration = Duration::from_millis(500);
+/// A guest that has waited this long for its disk may be late through no fault of its own.
+pub const DISK_STALL: Duration = Duration::from_secs(2);
+/// How often a guest is started, if the bucket or a shortage keeps getting in the way.
+pub const START_ATTEMPTS: u32 = 5;
 /// How long a guest is given to write its cache out.
 pub const SYNC_TIMEOUT: Duration = Duration::from_secs(600);
 /// The usual sizes of the image `code-interpreter-v1`, whose libraries need more than others have.

@@ -14,8 +14,8 @@ use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Drivers, IncarnationId, Instant, LogName, Name, Result, Settings, Shape};
 
 pub(crate) use self::list::ListedImages;
-use super::Node;
 use super::projects::{by_commit, kept_packs};
+use super::{Node, Target};
 use crate::calls::{Command, Forked, ImageEntry};
 use crate::gc::collect_deleted;
 use crate::local::LocalIncarnation;
@@ -64,13 +64,18 @@ impl KnownImages {
     }
 }
 
+/// See [`ImageInfo::counted_packs`].
+pub(super) fn counted_packs(name: &Name, image: &Image) -> SharedPacks {
+    let (log, mut packs) = (LogName::image(name), kept_packs([&image.snapshot].into_iter()));
+    packs.retain(|pack, _| image.counts_for(&log, pack));
+    by_commit(packs)
+}
+
 fn info(name: &Name, record: &Record) -> Option<ImageInfo> {
     let image = record.image().filter(|_| !is_hidden(name))?;
     let spaces = [&image.snapshot.memory, &image.snapshot.devices, &image.snapshot.disk];
-    let (log, mut packs) = (LogName::image(name), kept_packs([&image.snapshot].into_iter()));
-    packs.retain(|pack, _| image.counts_for(&log, pack));
     Some(ImageInfo {
-        counted_packs: by_commit(packs),
+        counted_packs: counted_packs(name, image),
         name: name.clone(),
         project: name.project(),
         shape: image.shape,
@@ -239,15 +244,16 @@ impl Node {
     }
 
     /// Makes a checkpoint of this `id`, and returns as much of it as a machine with no volume can use.
-    /// Its packs stay until the checkpoint or the machine is deleted.
+    /// Its packs stay until the checkpoint or the machine is deleted. The date is for
+    /// [`Node::refuse_if_gone_back`], whose refusal, unlike an error of this call, is not to be retried.
     pub async fn checkpoint_for_image(
         &self,
-        name: &Name,
+        target: Target<'_>,
         id: String,
-    ) -> Result<(Settings, Snapshot)> {
-        let report = self.command(name.into(), Command::Checkpoint { id: id.clone() }).await?;
-        self.refuse_if_gone_back(name, self.date_if_news(report.went_back))?;
-        let log = LogName::machine(name);
+    ) -> Result<(Settings, Snapshot, Option<u64>)> {
+        let report = self.command(target, Command::Checkpoint { id: id.clone() }).await?;
+        let went_back_unix_ms = self.date_if_news(report.went_back);
+        let log = LogName::machine(target.name);
         let record = self.local().replica.read(&log, self.deadline()).await?;
         let machine = record.machine().ok_or_else(|| not_found(&log))?;
         let kept = machine.checkpoints.iter().find(|checkpoint| checkpoint.id == id);
@@ -258,7 +264,7 @@ impl Node {
             // The checkpoint had a sync, so its disk lacks only what was written during this call.
             Some(_) => snapshot.without_memory(),
         };
-        Ok((machine.settings.clone(), snapshot))
+        Ok((machine.settings.clone(), snapshot, went_back_unix_ms))
     }
 
     /// What a new machine with these settings starts from, unless it is a probe. With a `build`, it

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context as _, bail};
+use anyhow::Context as _;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http::Method;
@@ -128,12 +128,13 @@ pub async fn upload(
     Ok(json_of(&http::Response::from_parts(head, body.collect().await?.to_bytes()))?["id"].take())
 }
 
-/// Gives `show` each line of the log of an image's build, until that has ended. Fails if the build has.
+/// Gives `show` each line of the log of an image's build, until that has ended. Returns why the build has
+/// failed, if it has. An error says nothing of the build.
 pub async fn follow(
     api: &Api,
     image: &Value,
     show: impl Fn(&str) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<String>> {
     let (id, mut offset) = (image["build"].as_str().context("no host made that image")?, 0);
     loop {
         let build =
@@ -144,8 +145,8 @@ pub async fn follow(
         match build["state"].as_str() {
             _ if !lines.is_empty() => {}
             Some("building") => tokio::time::sleep(BUILD_POLL_INTERVAL).await,
-            Some("ready") => return Ok(()),
-            _ => bail!("{}", build["error"].as_str().unwrap_or("it failed")),
+            Some("ready") => return Ok(None),
+            _ => return Ok(Some(build["error"].as_str().unwrap_or("it failed").into())),
         }
     }
 }

@@ -175,7 +175,8 @@ pub(super) async fn run(flags: &Flags, command: Image) -> anyhow::Result<()> {
         Image::Logs { name } => {
             let api = api()?;
             let image = api.call(Method::GET, &format!("/v1/images/{name}"), None).await?;
-            return follow(&api, &image, |line| output.say(&json!(line), line)).await;
+            let failure = follow(&api, &image, |line| output.say(&json!(line), line)).await?;
+            return failure.map_or(Ok(()), |why| Err(anyhow::anyhow!(why)));
         }
         Image::Ls => return output.table(&api()?.list("images").await?, "images", COLUMNS),
         Image::Rm { name } => {
@@ -257,13 +258,17 @@ impl New {
             eprintln!("{line}");
             Ok(())
         };
-        let made = tokio::select! {
-            made = follow(api, &image, show) => made,
-            _ = tokio::signal::ctrl_c() => {
-                anyhow::bail!("interrupted; the build goes on, and `roost image logs {name}` shows it")
+        let goes_on = format!("the build goes on, and `roost image logs {name}` shows it");
+        let failure = tokio::select! {
+            ended = follow(api, &image, show) => {
+                ended.with_context(|| format!("{goes_on}, but it cannot be followed just now"))?
             }
+            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted; {goes_on}"),
         };
-        made.with_context(|| format!("cannot make image {name}")).map(|()| name)
+        match failure {
+            Some(why) => anyhow::bail!("cannot make image {name}: {why}"),
+            None => Ok(name),
+        }
     }
 
     /// Makes the image in this process, in the fleet that the flags name and in no other.

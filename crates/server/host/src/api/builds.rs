@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use http::{StatusCode, Uri};
-use roost_image::recipe::{Recipe, Sizes, Source};
+use roost_image::recipe::{Original, Recipe, Sizes, Source};
 use roost_image::{Builds, Order, Title, Uuid, dockerfile};
 use roost_node::Node;
 use roost_types::{Code, Drivers, Name, Pairs, Result};
@@ -82,12 +82,12 @@ impl NewImage {
         builds.order_of(titles, replaces, sizes)
     }
 
-    fn recipe(self) -> Result<Recipe> {
+    fn recipe(self, machine: Option<Original>) -> Result<Recipe> {
         let has_arguments = self.build_args.as_ref().is_some_and(|it| !it.is_empty());
         if self.dockerfile.is_none() && (has_arguments || self.target.is_some()) {
             return Err(unfit("build_args and target are for a dockerfile"));
         }
-        let mut recipe = match (self.from, self.dockerfile, self.archive, self.machine) {
+        let mut recipe = match (self.from, self.dockerfile, self.archive, machine) {
             (Some(reference), None, None, None) => Recipe::of(Source::Registry(reference)),
             (None, Some(text), None, None) => dockerfile::parse(
                 &text,
@@ -127,10 +127,11 @@ impl Api {
     }
 }
 
-async fn check_machine(node: &Node, name: &Name) -> Result<()> {
-    match node.machine(name.into()).await?.settings.needs() {
+async fn original(node: &Node, name: &Name) -> Result<Original> {
+    let machine = node.machine(name.into()).await?;
+    match machine.settings.needs() {
         Drivers::NONE => Err(unfit(format!("{name} is a probe, and images are of Linux machines"))),
-        _ => Ok(()),
+        _ => Original::of(machine),
     }
 }
 
@@ -147,13 +148,14 @@ pub async fn create(
     Input(new): LongInput<NewImage>,
 ) -> Reply<(StatusCode, Json<Image>)> {
     api.refuse_builds_if_leaving()?;
-    if let Some(machine) = &new.machine {
-        check_machine(&call.node, machine).await?;
-    }
+    let machine = match &new.machine {
+        Some(name) => Some(original(&call.node, name).await?),
+        None => None,
+    };
     let builds = api.builds(&call.node);
     let order = new.order(&builds);
     call.node.check_storage(call.node.project()).await?;
-    let recipe = call.node.off_thread(move |_| new.recipe()).await??;
+    let recipe = call.node.off_thread(move |_| new.recipe(machine)).await??;
     api.in_time(&call.node, builds.check(&order, &recipe)).await?;
     let waiting = api.in_time(&call.node, builds.order(order)).await?;
     let begin = async move { builds.start(waiting, recipe).await };

@@ -182,7 +182,7 @@ impl Build {
             give_defaults(guest.clone(), self.log.clone(), &end.defaults).await?;
         }
         if let Some(launch) = &self.launch_in(&agent, end.defaults, of_source).await? {
-            builder.during(launch.run(&agent)).await?;
+            builder.during(launch.run(&agent, builder.disk())).await?;
         }
         self.log.say("Saving a snapshot");
         if !builder.save_guest(guest).await? {

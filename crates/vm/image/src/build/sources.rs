@@ -6,11 +6,12 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
+use roost_fence::image::is_hidden;
 use roost_fence::record::Image;
 use roost_init::defaults::Defaults;
 use roost_node::Node;
 use roost_qemu::BOOT_AREA_MIB;
-use roost_types::{Name, Shape};
+use roost_types::{Code, Shape};
 use tokio::io::AsyncWriteExt;
 
 use super::Build;
@@ -20,7 +21,7 @@ use super::stage::Point;
 use crate::builder::Network;
 use crate::filesystem::{self, ARCHIVE, LAYERS};
 use crate::names::{Scope, Title};
-use crate::recipe::Source;
+use crate::recipe::{Original, Source};
 use crate::records::steps::Key;
 use crate::records::uploads::Upload;
 use crate::registry::Pull;
@@ -57,7 +58,7 @@ impl Build {
             },
             Source::Archive(name) => self.convert(Input::Upload(self.upload(name).await?)).await,
             Source::Scratch => self.convert(Input::Nothing).await,
-            Source::Machine(name) => self.begin_on(self.copy_machine(name).await?).await,
+            Source::Machine(machine) => self.begin_on(self.copy_machine(machine).await?).await,
         }
     }
 
@@ -105,19 +106,28 @@ impl Build {
     }
 
     /// A build's guest follows no rules, so the copy of a machine that has any reaches nothing.
-    pub(super) async fn network_of(&self, machine: &Name) -> Network {
-        let is_open = self.node().machine(machine.into()).await.is_ok_and(|it| {
+    pub(super) async fn network_of(&self, machine: &Original) -> Network {
+        let node = self.node();
+        let is_open = self.shop.retried(|| node.machine(machine.target())).await.is_ok_and(|it| {
             it.settings.outbound && it.profile.is_some_and(|profile| profile.egress.is_none())
         });
         if is_open { Network::Open } else { Network::Closed }
     }
 
-    async fn copy_machine(&self, name: &Name) -> anyhow::Result<Stored> {
+    async fn copy_machine(&self, machine: &Original) -> anyhow::Result<Stored> {
+        let (node, name) = (self.node(), &machine.name);
         self.log.say(format!("Saving machine {name}"));
-        let (settings, snapshot) =
-            self.node().checkpoint_for_image(name, self.id.simple().to_string()).await?;
+        let save = || node.checkpoint_for_image(machine.target(), self.id.simple().to_string());
+        let (settings, snapshot, went_back_unix_ms) = match self.shop.retried(save).await {
+            // A later machine has its name.
+            Err(error) if error.code == Code::Forbidden => {
+                anyhow::bail!("machine {name} has been deleted")
+            }
+            saved => saved?,
+        };
+        node.refuse_if_gone_back(name, went_back_unix_ms)?;
         let shape = snapshot.resume.as_ref().map_or(settings.shape(), |resume| resume.shape);
-        let donor = self.shop.find(&settings.image).await?;
+        let donor = self.shop.retried(|| self.shop.find(&settings.image)).await?;
         let first = match donor.filter(|it| it.image.ancestors < MAX_DONORS_ANCESTORS) {
             Some(donor) => Image { shape, ..donor.fork() },
             None => Image::blank(shape),
@@ -147,6 +157,8 @@ impl Build {
             && let Some((stored, defaults)) =
                 self.shop.cached(&self.order.scope, key, self.id).await?
             && stored.image.ancestors < MAX_DONORS_ANCESTORS
+            // Older releases lead from this key to a named image, whose boot has changed its files.
+            && is_hidden(&stored.name)
         {
             self.log.say("Its files are in the bucket already");
             return Ok(Point::new(key, stored, shape, defaults));
@@ -166,7 +178,7 @@ impl Build {
         self.shop.clear_scratch();
 
         self.log.say("Storing the root disk");
-        let (donor, mut leads) = self.donor_for(&input).await?;
+        let (donor, leads) = self.donor_for(&input).await?;
         let own_key = Some(key).filter(|_| !self.is_plain());
         let mut builder = match self.fork(&donor.unwrap_or(base), shape, own_key).await {
             // The donor may have been deleted meanwhile, and it only saves space.
@@ -175,10 +187,10 @@ impl Build {
         };
         builder.store_filesystem(&boot, made.disk).await?;
         let stored = self.keep(builder, &made.defaults).await?;
-        // A plain build leaves no hidden image, so its entries lead to the one that it is about to name.
+        // A plain build leaves no hidden image, so its layers lead to the one that it is about to name.
+        // That will have booted, and so can lend chunks, but cannot stand for the source's files.
         let holder = if self.is_plain() { self.order.name() } else { stored.name.clone() };
         let entry = self.entry_for(holder, &made.defaults);
-        leads.extend(self.is_plain().then_some(key));
         for lead in leads {
             self.shop.cache(&lead.within(&self.order.scope), &entry).await?;
         }

@@ -1,17 +1,20 @@
 //! A template's start command and its check. Each runs with the user, the directory and the variables
 //! of the template that set it, which are kept on the root disk for those that are built on it.
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use roost_init::SEARCH_PATH;
 use roost_init::defaults::Defaults;
 use roost_types::Pairs;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Build;
 use super::agent::Agent;
 use super::machine::json_of;
 use super::stage::in_login_shell;
+use crate::builder::RootDisk;
 use crate::recipe::Start;
 use crate::tuning::{READY_CHECK_INTERVAL, READY_TIMEOUT, UNCHECKED_START_TIME};
 
@@ -66,7 +69,7 @@ impl Build {
 
 impl Launch {
     /// Leaves the command running, once its check has passed.
-    pub async fn run(&self, agent: &Agent) -> anyhow::Result<()> {
+    pub async fn run(&self, agent: &Agent, disk: Arc<RootDisk>) -> anyhow::Result<()> {
         change_defaults(agent, &self.of_image, &self.of_script).await?;
         let begun = Notify::new();
         let run = async {
@@ -91,7 +94,7 @@ impl Launch {
         tokio::select! {
             failed = run => failed,
             () = agent.guest.exited() => anyhow::bail!("its machine has ended"),
-            ready = timeout(READY_TIMEOUT, check) => ready.ok().with_context(late)?,
+            ready = disk.within(READY_TIMEOUT, check) => ready.ok().with_context(late)?,
         }
     }
 

@@ -37,6 +37,12 @@ impl Bids {
         place.is_some()
     }
 
+    /// Overtakes the bids of the `earlier` builds for `build`, which has none of its own.
+    pub fn overtake_without_bid(&mut self, earlier: &[Uuid], build: Uuid) {
+        let overtaken = self.builds.extract_if(.., |it| earlier.contains(it));
+        self.overtaken.extend(overtaken.map(|it| (it, build)));
+    }
+
     /// Whether `build` has a bid, overtaken or not.
     pub fn has(&self, build: Uuid) -> bool {
         self.builds.contains(&build) || self.overtaken.contains_key(&build)

@@ -167,7 +167,7 @@ impl Builds {
     pub async fn start(&self, waiting: BuildRecord, mut recipe: Recipe) -> Result<BuildRecord> {
         let uploads = recipe.own_uploads();
         let checkpoint_of = match &recipe.stages[0].from {
-            Source::Machine(name) => Some(name.clone()),
+            Source::Machine(machine) => Some(machine.name.clone()),
             _ => None,
         };
         let (shop, rules, running) = (self.shop.clone(), self.rules.clone(), self.running.clone());
@@ -258,7 +258,10 @@ impl Builds {
         let bided = self.shop.kept_alive(record.id, bided).await;
         let log = Arc::new(Log::new(record.id, self.shop.records.clone()));
         let work = match bided.clone() {
-            Ok(()) => work(log.clone()),
+            Ok(()) => {
+                let (shop, record, work) = (self.shop.clone(), record.clone(), work(log.clone()));
+                async move { shop.reserve_room(&record, work.await?).await }.boxed()
+            }
             Err(refusal) => std::future::ready(Err(refusal.into())).boxed(),
         };
         let (shop, id) = (self.shop.clone(), record.id);

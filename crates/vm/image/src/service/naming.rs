@@ -17,6 +17,7 @@ use super::{Builds, latest_key};
 use crate::names::Title;
 use crate::records::bids::Bids;
 use crate::records::{BuildRecord, Phase};
+use crate::tuning::SILENCE_LIMIT;
 use crate::workshop::Workshop;
 
 const DELETED: &str = "it was deleted while it was being made";
@@ -77,6 +78,22 @@ impl Workshop {
             }
         };
         self.mark_moving(&name, false).await.map(|()| is_named)
+    }
+
+    /// The builds that may yet take `name`, for a command that is to make an image under it. This refuses
+    /// if any is at work. One that has fallen silent may have no host left to end it, so it is no obstacle.
+    pub(crate) async fn idle_bidders(&self, name: &Name) -> Result<Vec<Uuid>> {
+        let bidders = self.records.bids(name).await?.builds;
+        for &id in &bidders {
+            if let Some(build) = self.records.build(id).await?
+                && build.phase.is_under_way()
+                && !self.records.is_older(build.updated_unix_ms, SILENCE_LIMIT)
+            {
+                let why = format!("an image {name} is already being made");
+                return Err(Code::NameTaken.because(why));
+            }
+        }
+        Ok(bidders)
     }
 
     /// Says whether `build` may take `name`. If so, no earlier build may from now on.

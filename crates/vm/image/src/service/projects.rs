@@ -1,12 +1,42 @@
 //! Builds and the life of their project. A project is not deleted under a build, and the next project
-//! of its name gets nothing of its builds.
+//! of its name gets nothing of its builds. An image needs room in its project before it gets a name.
 
 use futures::future::try_join_all;
 use roost_node::ProjectLife;
-use roost_types::{Code, Result};
+use roost_types::{Code, Name, Result};
 
 use super::Builds;
+use crate::build::start_of_hidden;
 use crate::records::BuildRecord;
+use crate::workshop::{Stored, Workshop};
+
+/// What a build's reservation is called in its project's ledger.
+fn room_of(build: &BuildRecord) -> Name {
+    format!("{}0", start_of_hidden(build.id)).parse().expect("it is a hidden image's name")
+}
+
+impl Workshop {
+    /// Refuses what `build` has `made` if naming it would take its project past its quota of storage.
+    pub(super) async fn reserve_room(
+        &self,
+        build: &BuildRecord,
+        made: Stored,
+    ) -> anyhow::Result<Stored> {
+        if let (Some(node), Some(project)) = (&self.node, &build.order.scope.project) {
+            let (names, image) = (build.order.names(), made.fork());
+            self.retried(|| node.reserve_for_image(project, room_of(build), &names, &image))
+                .await?;
+        }
+        Ok(made)
+    }
+
+    /// Ends that reservation.
+    pub(super) async fn release_room(&self, build: &BuildRecord) {
+        if let (Some(node), Some(project)) = (&self.node, &build.order.scope.project) {
+            node.release_for_image(project, room_of(build)).await;
+        }
+    }
+}
 
 impl Builds {
     /// The life of the caller's project. This refuses a caller whose project or token has ended.

@@ -181,11 +181,15 @@ impl Workshop {
                 },
                 () = self.keep_alive(record.id, None) => None,
             };
+            // Before the build is seen to have ended, so that its client's next call counts the image once.
+            self.kept_alive(record.id, self.release_room(&record)).await;
             let end = |record: &mut BuildRecord| {
                 let phase = phase.clone().filter(|_| record.phase.is_under_way());
                 phase.map(|phase| record.phase = phase).is_some()
             };
             record = self.retried(|| self.records.update(record.id, &end)).await?.0;
+        } else {
+            self.release_room(&record).await;
         }
         self.tidy(&record).await.map(|()| record)
     }

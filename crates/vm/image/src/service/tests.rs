@@ -1,6 +1,7 @@
 //! Builds' records, names and expiry, in virtual time. No guest runs.
 
 mod histories;
+mod outages;
 
 use std::time::Duration;
 
@@ -407,4 +408,19 @@ async fn a_delete_of_what_was_listed_spares_any_later_image_or_build() {
     assert_eq!(delete(first).await, (Err(Code::NotFound), second));
     assert_eq!(delete(Listed { nonce: None, build: second }).await, (Ok(true), None));
     assert_eq!(delete(Listed { nonce: None, build: Some(build().await) }).await, (Ok(true), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_build_that_was_ordered_before_a_commands_own_image_and_starts_later_spares_that() {
+    let [host, command] = hosts();
+    let (waiting, shop) = (host.order(order(true)).await.unwrap(), &command.shop);
+    let (id, earlier) = (shop.records.new_id(), shop.idle_bidders(&app()).await.unwrap());
+    let first =
+        Image { build: Some(id.into_bytes()), ..Image::blank(Sizes::default().or_default()) };
+    let builder = crate::builder::Builder::begin(shop, &app(), &first).await.unwrap();
+    shop.records.change_bids(&app(), |it| it.overtake_without_bid(&earlier, id)).await.unwrap();
+    builder.finish().await.unwrap();
+    host.begin(waiting, MOMENT).await.unwrap();
+    sleep(2 * MOMENT).await;
+    assert_eq!(host.build_of_app().await, Some(id));
 }

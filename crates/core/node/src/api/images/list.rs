@@ -62,14 +62,18 @@ impl Node {
         Ok(self.stored_images(own).await?.pop())
     }
 
-    /// What the images of `project` add to the operator's. What they share counts once.
-    pub(in crate::api) async fn packs_of_images(&self, project: &Name) -> Result<SharedPacks> {
+    /// The images of `project`, under their stored names.
+    pub(in crate::api) async fn images_of(&self, project: &Name) -> Result<Vec<ImageInfo>> {
         let start = project.space();
         let own = Range { start: start.as_str(), after: "", has_projects: true, limit: usize::MAX };
         let names = self.host.fence.image_names(own.start).await?;
         let names = names.into_iter().map(|(name, last)| (name, Some(last))).collect();
-        let images = Box::pin(self.read_listed(names, own, self.deadline())).await?;
-        Ok(union(images.iter().map(|it| &it.counted_packs)))
+        Box::pin(self.read_listed(names, own, self.deadline())).await
+    }
+
+    /// What the images of `project` add to the operator's. What they share counts once.
+    pub(in crate::api) async fn packs_of_images(&self, project: &Name) -> Result<SharedPacks> {
+        Ok(union(self.images_of(project).await?.iter().map(|it| &it.counted_packs)))
     }
 
     async fn images_in(&self, range: Range<'_>) -> Result<Vec<ImageInfo>> {

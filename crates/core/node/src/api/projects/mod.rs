@@ -7,6 +7,7 @@
 
 mod census;
 mod holdings;
+mod image_room;
 mod in_use;
 mod ledger;
 mod lives;

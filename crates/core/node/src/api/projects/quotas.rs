@@ -38,7 +38,7 @@ pub(super) struct Change {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
+pub(super) enum Step {
     Reserve,
     Settle,
     /// Drops the reservation of a call that has had no effect.
@@ -47,7 +47,7 @@ enum Step {
 
 /// What a project's record has shown.
 #[derive(Clone, Copy, Default)]
-struct Seen {
+pub(super) struct Seen {
     life: ProjectLife,
     exists: bool,
     keeps_ledger: bool,
@@ -105,12 +105,12 @@ impl Node {
         Ok(seen.exists.then_some(seen.life))
     }
 
-    fn reservation(&self, mib: u32, call: u32) -> Reservation {
+    pub(super) fn reservation(&self, mib: u32, call: u32) -> Reservation {
         let until_unix_ms = self.unix_time_ms() + RESERVATION_LASTS.as_millis() as u64;
         Reservation { call: self.env().random() << 32 | u64::from(call), mib, until_unix_ms }
     }
 
-    async fn change_ledger(
+    pub(super) async fn change_ledger(
         &self,
         project: &Name,
         step: Step,

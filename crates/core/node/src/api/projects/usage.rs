@@ -73,6 +73,12 @@ impl Node {
 
     /// What the machines and the images of `project` take up. A damaged record holds up no create.
     pub(super) async fn saved_bytes(&self, project: &Name) -> Result<u64> {
+        let (machines, by_sums) = self.saved_by_machines(project).await?;
+        Ok(machines.with(&self.packs_of_images(project).await?).stored_bytes + by_sums)
+    }
+
+    /// What the machines of `project` keep, and how many more bytes only their hosts' sums show.
+    pub(super) async fn saved_by_machines(&self, project: &Name) -> Result<(Total, u64)> {
         let reading = self.usage_reading(true).await?;
         let (node, only, read) = (self.clone(), Some(project.clone()), reading.clone());
         let mut all = self.env().offload(move || node.censuses(only, &read)).await;
@@ -87,8 +93,7 @@ impl Node {
         let found = self.resolve(project, std::mem::take(&mut census.doubts)).await?;
         // A sum does for a quota, so a host that is out of reach holds up no create either.
         let by_sums = by_sums.or_else(|| self.unnamed_bytes(project, &found, &reading));
-        let held = self.add_up(census, found).await.with(&self.packs_of_images(project).await?);
-        Ok(held.stored_bytes + by_sums.unwrap_or(0))
+        Ok((self.add_up(census, found).await, by_sums.unwrap_or(0)))
     }
 
     /// What the lists and the replica say of the machines of `only` one project, or else of each.

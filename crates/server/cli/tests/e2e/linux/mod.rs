@@ -1,6 +1,7 @@
 //! Linux machines under QEMU. `scripts/test linux` installs what these need.
 
 mod any_image;
+mod build_faults;
 mod builds;
 mod careless_servers;
 pub mod commands;

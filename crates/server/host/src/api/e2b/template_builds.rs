@@ -284,7 +284,7 @@ impl Template {
             (Some(reference), None) => Source::Registry(reference),
             (None, Some(title)) => {
                 match snapshots::meant_by(node, &Title::parse(&title)?.name()).await? {
-                    Some(snapshot) => Source::Machine(snapshot.name),
+                    Some(snapshot) => Source::Machine(roost_image::recipe::Original::of(snapshot)?),
                     None => Source::Image(title),
                 }
             }
