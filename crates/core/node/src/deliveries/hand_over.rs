@@ -41,11 +41,25 @@ impl From<Undelivered> for Inherited {
 }
 
 impl Deliveries {
-    /// Stops delivering, and leaves the rest for another host. Returns whether that has worked.
+    /// Stops delivering to the webhooks that it knows, and leaves the rest for another host. Returns whether that has worked.
     pub(super) async fn hand_over(&self) -> bool {
         self.has_handed_over.store(true, SeqCst);
         self.count_undelivered();
         let left = Undelivered { stale_tallies: self.stale_tallies(), ..self.take_undelivered() };
+        self.leave(left).await
+    }
+
+    /// Does the same for the webhooks of which it has learnt since.
+    pub(super) async fn finish_hand_over(&self) -> bool {
+        if !self.leave(self.take_undelivered()).await {
+            return false;
+        }
+        // What it had inherited and not delivered is among what it has left.
+        let _ = self.env.timeout(LEAVE_EVENTS_FOR, self.delete_inherited(|_| true)).await;
+        true
+    }
+
+    async fn leave(&self, left: Undelivered) -> bool {
         let leaving = async {
             while self.fence.leave_undelivered(self.env.random(), &left).await.is_err() {
                 self.env.sleep(SHORT_PAUSE).await;
@@ -59,8 +73,6 @@ impl Deliveries {
             tracing::warn!(events, "the bucket is away, so events that await webhooks are lost");
             return false;
         }
-        // What it had inherited and not delivered is among what it has just left.
-        let _ = self.env.timeout_at(by, self.delete_inherited(|_| true)).await;
         true
     }
 
@@ -78,12 +90,15 @@ impl Deliveries {
         }
     }
 
+    /// Stops the senders that are running, and gives what they owe.
     fn take_undelivered(&self) -> Undelivered {
         let (mut left, mut positions) = (Undelivered::default(), BTreeMap::new());
-        let subscribers = std::mem::take(&mut *self.subscribers.lock());
-        for (project, subscriber) in subscribers {
+        for (project, subscriber) in self.subscribers.lock().iter_mut() {
             let mut by_webhook = BTreeMap::new();
-            for (name, (sender, _)) in subscriber.senders {
+            for (name, (sender, task)) in &mut subscriber.senders {
+                if task.take().is_none() {
+                    continue;
+                }
                 let position = |event: Arc<Event>| {
                     *positions.entry(event.id()).or_insert_with(|| {
                         left.events.push(event);
@@ -93,11 +108,11 @@ impl Deliveries {
                 // Copies that were inherited from several objects would multiply at each restart.
                 let (mut events, mut seen) = (sender.undelivered(&self.log), BTreeSet::new());
                 events.retain(|event| seen.insert(event.id()));
-                by_webhook.insert(name, Vec::from_iter(events.into_iter().map(position)));
+                by_webhook.insert(name.clone(), Vec::from_iter(events.into_iter().map(position)));
             }
             by_webhook.retain(|_, events| !events.is_empty());
             if !by_webhook.is_empty() {
-                left.owed.push(Owed { project, by_webhook });
+                left.owed.push(Owed { project: project.clone(), by_webhook });
             }
         }
         left

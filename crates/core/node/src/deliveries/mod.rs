@@ -84,9 +84,10 @@ type Inheritance = BTreeMap<Name, Vec<Arc<Event>>>;
 struct Subscriber {
     revision: u64,
     read_again_at: Instant,
-    /// Whether its webhooks have been read since the host began to finish.
+    /// Whether its webhooks have been read since the host began to hand its events over.
     is_current: bool,
-    senders: BTreeMap<Name, (Arc<Sender>, Task)>,
+    /// One has no task once its events have been handed over.
+    senders: BTreeMap<Name, (Arc<Sender>, Option<Task>)>,
 }
 
 impl Deliveries {
@@ -142,7 +143,7 @@ impl Deliveries {
     async fn read_and_inherit(self: &Arc<Self>, project: Option<Name>, left: &Inheritance) -> bool {
         let read = self.fence.webhooks(project.as_ref(), Class::Flush).read().await;
         let mut subscribers = self.subscribers.lock();
-        if self.has_handed_over.load(SeqCst) {
+        if self.has_handed_over.load(SeqCst) && !left.is_empty() {
             return false;
         }
         let subscriber = subscribers.entry(project.clone()).or_default();
@@ -163,7 +164,7 @@ impl Deliveries {
             let sender = kept.inspect(|it| it.0.inherit(events)).unwrap_or_else(|| {
                 let sender = Arc::new(Sender::new(project.clone(), name.clone(), webhook));
                 sender.inherit(events);
-                (sender.clone(), self.env.spawn_owned(sender.run(self.clone())))
+                (sender.clone(), Some(self.env.spawn_owned(sender.run(self.clone()))))
             });
             subscriber.senders.insert(name, sender);
         }
@@ -173,32 +174,40 @@ impl Deliveries {
     pub fn backlog(&self, project: &Option<Name>, name: &Name) -> Backlog {
         let subscribers = self.subscribers.lock();
         let sender = subscribers.get(project).and_then(|it| it.senders.get(name));
-        sender.map(|it| it.0.backlog()).unwrap_or_default()
+        sender.filter(|it| it.1.is_some()).map(|it| it.0.backlog()).unwrap_or_default()
     }
 
-    /// Leaves the events that webhooks have yet to get for another host. If it `may_wait`, it first gives
-    /// those that are not failing a little time. Returns whether no event is lost uncounted.
-    pub async fn finish(self: &Arc<Self>, me: IncarnationId, may_wait: bool) -> bool {
-        // The host may not have been told of a new webhook.
+    /// Reads the webhooks of every project that has events here. Returns whether that has worked.
+    async fn read_all_webhooks(self: &Arc<Self>) -> bool {
         self.subscribers
             .lock()
             .values_mut()
             .for_each(|it| (it.read_again_at, it.is_current) = (Instant::default(), false));
         let _ = self.env.timeout(LAST_READ_FOR, self.review()).await;
-        let is_moving = |(sender, _): &(Arc<Sender>, Task)| {
+        let is_current = |it: &_| self.subscribers.lock().get(it).is_some_and(|it| it.is_current);
+        self.log.projects().iter().all(is_current)
+    }
+
+    /// Gives the webhooks that are not failing a little time.
+    pub async fn catch_up(&self) {
+        let is_moving = |(sender, _): &(Arc<Sender>, _)| {
             let backlog = sender.backlog();
             backlog.pending > 0 && backlog.failure.is_none()
         };
         let by = self.env.now() + FINISH_POSTS_FOR;
-        while may_wait
-            && self.env.now() < by
+        while self.env.now() < by
             && self.subscribers.lock().values().any(|it| it.senders.values().any(is_moving))
         {
             self.env.sleep(SHORT_PAUSE).await;
         }
-        let is_current = |it: &_| self.subscribers.lock().get(it).is_some_and(|it| it.is_current);
-        let knows_all = self.log.projects().iter().all(is_current);
-        let has_left = self.hand_over().await;
-        self.write_last_tallies(me, has_left).await && has_left && knows_all
+    }
+
+    /// Leaves the events that webhooks have yet to get for another host, and then records its counts, unless
+    /// that would take past `counted_by`. Returns whether no event is lost uncounted.
+    pub async fn finish(self: &Arc<Self>, me: IncarnationId, counted_by: Option<Instant>) -> bool {
+        // The host may not have been told of a new webhook, and may have time for only one call to the bucket.
+        let (has_left, knows_all) = futures::join!(self.hand_over(), self.read_all_webhooks());
+        let has_left = has_left && self.finish_hand_over().await;
+        self.write_last_tallies(me, has_left, counted_by).await && has_left && knows_all
     }
 }

@@ -87,7 +87,12 @@ impl Deliveries {
     /// Records the last counts of a host that exits. What was waiting is given up, unless it `has_left` that
     /// for another host, which then also corrects the counts of those. So if this fails, it matters only to
     /// events that were given up. Returns whether all of those are recorded.
-    pub(super) async fn write_last_tallies(&self, me: IncarnationId, has_left: bool) -> bool {
+    pub(super) async fn write_last_tallies(
+        &self,
+        me: IncarnationId,
+        has_left: bool,
+        by: Option<Instant>,
+    ) -> bool {
         for count in self.counts.lock().values_mut().flat_map(|it| it.by_webhook.values_mut()) {
             let waiting = std::mem::take(&mut count.waiting);
             count.given_up += if has_left { 0 } else { waiting };
@@ -101,7 +106,8 @@ impl Deliveries {
             let _alone = self.writing_tallies.lock().await;
             join_all(self.unrecorded(me).into_iter().map(write)).await;
         };
-        let _ = self.env.timeout(LAST_TALLY_FOR, writing).await;
+        let usual = self.env.now() + LAST_TALLY_FOR;
+        let _ = self.env.timeout_at(by.map_or(usual, |it| it.min(usual)), writing).await;
         let is_recorded = |it: &Count| it.given_up == it.recorded.map_or(0, |it| it.given_up);
         self.counts.lock().values().flat_map(|it| it.by_webhook.values()).all(is_recorded)
     }

@@ -7,7 +7,7 @@
 //! | 5/8 | stops looking for takers, and releases its machines without one |
 //! | 6/8 | ends the guests that have not paused, so as to save their disks |
 //! | 7/8 | gives up on what the bucket has not taken, and on its own clients |
-//! | all | has ended its lease, or has given that up too |
+//! | all | has left its webhooks' events and ended its lease, or has given those up too |
 
 use std::time::Duration;
 

@@ -39,7 +39,20 @@ impl Exit<'_> {
         let plan = self.plan();
         let outcome = self.give_up_machines().await;
         let node = self.node;
-        until(env, plan.map(|it| it.saved_by), self.see_clients_off(began, plan)).await;
+        let clients = until(env, plan.map(|it| it.saved_by), self.see_clients_off(began, plan));
+        // Only machines make events. So with a deadline, those need not wait for the clients.
+        let events = async {
+            match plan.is_some_and(|it| it.saved_by < env.now() + PROMISED_WAIT) {
+                true => node.hand_deliveries_over().await,
+                false => node.finish_deliveries().await,
+            }
+        };
+        if let Some(plan) = plan {
+            tokio::join!(clients, until(env, Some(plan.gone_by), events));
+        } else {
+            clients.await;
+            events.await;
+        }
         let ending = async {
             node.end_lease().await;
             // Peers send calls here until they hear of that.
@@ -59,7 +72,7 @@ impl Exit<'_> {
         Duration::from_secs(self.args.linger_s)
     }
 
-    /// Lingers, and then lets clients' requests, guests' uploads and webhooks' deliveries finish.
+    /// Lingers, and then lets clients' requests and guests' uploads finish.
     async fn see_clients_off(&mut self, began: Instant, plan: Option<ExitPlan>) {
         let (env, node) = (&self.dispatcher.env, self.node);
         tokio::join!(node.write_last_usage(), env.sleep(EXIT_GRACE));
@@ -75,12 +88,8 @@ impl Exit<'_> {
                 () = self.signals.next_after(env, began + SAME_SIGNAL_WITHIN) => {}
             }
         };
-        // Events that have not been posted are left in the bucket, which takes a moment.
+        // On a slow bucket, the end of the lease needs more than its share of the time.
         until(env, plan.map(|it| it.saved_by - (it.gone_by - it.saved_by)), clients).await;
-        match plan.is_some_and(|it| it.saved_by < env.now() + PROMISED_WAIT) {
-            true => node.hand_deliveries_over().await,
-            false => node.finish_deliveries().await,
-        }
     }
 
     /// The clients go first, so that the machines are without an owner only for a moment. Gives the

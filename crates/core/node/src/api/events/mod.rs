@@ -131,16 +131,15 @@ impl Node {
     /// Gives that a few seconds to catch up, before the host exits. Another host delivers the rest.
     /// Unless this comes before [`Node::end_lease`], webhooks show a gap.
     pub async fn finish_deliveries(&self) {
-        self.stop_delivering(true).await;
+        self.host.deliveries.catch_up().await;
+        self.hand_deliveries_over().await;
     }
 
-    /// The same with no wait, for a host whose machines are waiting for its next binary.
+    /// The same with no wait, for a host whose machines are waiting for its next binary, or which is short of time.
     pub async fn hand_deliveries_over(&self) {
-        self.stop_delivering(false).await;
-    }
-
-    async fn stop_delivering(&self, may_wait: bool) {
-        if self.host.deliveries.finish(self.incarnation_id(), may_wait).await {
+        // The rest of an exit's time is for ending the lease.
+        let counted_by = self.local().machines.exit_plan().map(|it| it.saved_by);
+        if self.host.deliveries.finish(self.incarnation_id(), counted_by).await {
             self.local().lease.mark_as_owing_no_events();
         }
     }

@@ -15,6 +15,10 @@ struct Receiver(TempDir, #[allow(dead_code, reason = "dropping it ends it")] Chi
 
 impl Receiver {
     async fn start() -> (Self, Lab) {
+        Self::with_hosts(HostSpec::default()).await
+    }
+
+    async fn with_hosts(mut host: HostSpec) -> (Self, Lab) {
         let dir = tempfile::tempdir().unwrap();
         let made = rcgen::generate_simple_self_signed(["good.test".into()]).unwrap();
         let hosts = "203.0.113.2 good.test other.test\n10.2.0.2 private.test\n".into();
@@ -30,7 +34,7 @@ impl Receiver {
         let mut server = Command::new("unshare");
         server.args(["--net", "python3", "-c", include_str!("receiver.py")]).current_dir(&dir);
         let server = start_far(&mut server, "203.0.113 10.2.0").await;
-        let (lab, mut host) = (Lab::start(0).await, HostSpec::default());
+        let lab = Lab::start(0).await;
         host.process
             .env
             .push(("SSL_CERT_FILE".into(), dir.path().join("cert.pem").display().to_string()));
@@ -176,4 +180,21 @@ async fn e2bs_calls_list_a_sandboxs_events_and_have_them_posted() {
     }
     call(delete(&path)).await.unwrap();
     assert_eq!(client.send(&get(&path).header("x-api-key", key)).await.unwrap().status, 404);
+}
+
+/// L3250.
+#[tokio::test]
+async fn an_exit_with_a_deadline_leaves_its_events_before_it_has_seen_its_clients_off() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let mut host = HostSpec::default();
+    host.process
+        .env
+        .extend(["ROOST_EXIT_WITHIN_S", "ROOST_LINGER_S"].map(|it| (it.into(), "3600".into())));
+    let (_receiver, lab) = Receiver::with_hosts(host).await;
+    lab.client(0).call(&webhook("own", "http://good.test:8000/own")).await.unwrap();
+    lab.client(0).make("vole").await;
+    lab.signal(lab.owner("vole").await, Signal::TERM);
+    until("they are in the bucket", async || !lab.objects("undelivered/").await.is_empty()).await;
 }
