@@ -410,3 +410,61 @@ fn restarts_do_not_multiply_the_events_that_await_a_retry() {
         }
     });
 }
+
+/// L3250.
+#[test]
+fn a_host_that_is_short_of_time_leaves_its_events_with_its_first_call_to_the_bucket() {
+    scenario_times(3, hosts(2), async |world| {
+        let (receiver, vole) = (receive(world), populate(world, "vole", 1, 0).await.remove(0));
+        make(&world.hosts()[0], "not for vole0").await;
+        let (owner, others) = owner_and_others(world, &vole);
+        world.call(Ask::Delete.of(&vole)).await.expect("all is well");
+        world.pass_ms(6000).await;
+
+        let slow = bucket(Some(&owner), roost_sim::Symptom::Delayed(1000, 0));
+        let _slow = world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..slow });
+        let node = owner.node().expect("it has started");
+        owner.env.spawn(async move { node.hand_deliveries_over().await });
+        world.pass_ms(1500).await;
+        assert!(world.kill(&owner));
+        call(&others[0], async |node, name| node.update_webhook(&name, |it| it.url.clear()).await)
+            .await;
+        world.pass_ms(62_000).await;
+        assert!(receiver.heard.lock().of(&vole).contains(&Deleted));
+    });
+}
+
+/// P3255.
+#[test]
+fn the_refused_events_of_many_machines_delay_neither_the_first_post_of_another_nor_its_retry() {
+    scenario_times(1, roost_sim::Setup { slots: 200, ..hosts(1) }, async |world| {
+        let (receiver, host) = (receive(world), world.hosts().remove(0));
+        let (names, mole) = (populate(world, "vole", 150, 0).await, name("mole"));
+        world.pass_ms(5000).await;
+        let refused = Vec::from_iter(names.iter().map(Name::as_str)).join(" ");
+        make(&host, &format!("{refused} mole")).await;
+        let node = host.node().expect("it has started");
+        let label = |name: &Name| {
+            let labels = Some([("a".into(), "b".into())].into_iter().collect());
+            let (node, name) = (node.clone(), name.clone());
+            let update = roost_types::Update { labels, ..Default::default() };
+            host.process.run(async move { node.update((&name).into(), update).await })
+        };
+        futures::future::join_all(names.iter().map(label)).await;
+        world.call(create(2000).of(&mole)).await.expect("all is well");
+        world.pass_ms(100).await;
+        assert!(receiver.refusals.load(SeqCst) > names.len(), "some have yet to be posted");
+        call(&host, async move |node, name| {
+            node.update_webhook(&name, |it| it.url = refused.clone()).await
+        })
+        .await;
+        world.pass_ms(2000).await;
+        assert_eq!(receiver.heard.lock().of(&mole), [Created]);
+
+        // In the end they are tried once a minute.
+        world.pass_ms(300_000).await;
+        let before = receiver.refusals.load(SeqCst);
+        world.pass_ms(600_000).await;
+        assert!((1350..=1500).contains(&(receiver.refusals.load(SeqCst) - before)));
+    });
+}

@@ -33,6 +33,9 @@ pub(super) struct Sender {
     posts: Semaphore,
     /// A post that follows a failure needs one of these too, so some turns are always left for new events.
     retries: Semaphore,
+    /// A post that follows the longest pause needs one of these first, and keeps it for a while if it fails. So a
+    /// receiver that stays down is asked only so often, and a newer event does not wait for that.
+    late_retries: Semaphore,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ impl Sender {
             has_inherited,
             posts,
             retries: Semaphore::new(RETRIES_PER_WEBHOOK),
+            late_retries: Semaphore::new(RETRIES_PER_WEBHOOK),
         }
     }
 
@@ -185,6 +189,8 @@ impl Sender {
     async fn deliver(&self, all: &Deliveries, machine: Name) {
         let mut pause = None::<Duration>;
         loop {
+            let longest = pause.filter(|it| *it == MAX_RETRY_AFTER);
+            let late = OptionFuture::from(longest.map(|_| self.late_retries.acquire())).await;
             let retry = OptionFuture::from(pause.map(|_| self.retries.acquire())).await;
             let turn = self.posts.acquire().await;
             let Some(event) = self.progress.lock().first(&machine, all.log.oldest_unix_ms()) else {
@@ -199,10 +205,9 @@ impl Sender {
                 pause = None;
                 continue;
             }
-            drop(event);
-            // A failure keeps its turn for a while, so that a receiver which is down is asked only so often.
+            drop((event, turn, retry));
             all.env.sleep(FIRST_RETRY_AFTER).await;
-            drop((turn, retry));
+            drop(late);
             let next = pause.map_or(FIRST_RETRY_AFTER, |last| MAX_RETRY_AFTER.min(last * 2));
             all.env.sleep(*pause.insert(next) - FIRST_RETRY_AFTER).await;
         }
