@@ -174,14 +174,16 @@ impl Agent {
                 Ok(json(&usage.map_err(|error| RpcError::own("cannot measure the guest", error))?))
             }
             (&Method::GET | &Method::POST, Some(("", "files"))) => {
-                self.copies.in_turn(place, Box::pin(self.move_file(head, body, window))).await
+                self.copies
+                    .in_turn(place, false, Box::pin(self.move_file(head, body, window)))
+                    .await
             }
             (&Method::POST, Some(("/process.Process", call))) => {
                 Box::pin(self.on_process(call, headers, body, connection)).await
             }
             (&Method::POST, Some(("/filesystem.Filesystem", call))) => {
                 let calling = Box::pin(self.on_filesystem(call, headers, body, window));
-                self.copies.in_turn(place, calling).await
+                self.copies.in_turn(place, call == "ConfirmCopy", calling).await
             }
             (&Method::POST, _) if head.uri.path() == FORGET_PATH => {
                 self.commands.forget();

@@ -120,8 +120,10 @@ pub const SPOOL_THREADS: usize = 2;
 pub const MAX_LISTED: usize = 50_000;
 /// A listing sorts names in memory, so only one at a time may hold more than this many.
 pub const FEW_NAMES: usize = 1000;
-/// How many of the latest copies the agent remembers the progress of.
-pub const MAX_COPIES: usize = 1024;
+/// How many of the latest copies that have not been confirmed the agent remembers the progress of.
+pub const MAX_COPIES: usize = 16_384;
+/// And how many of those that have, in case a confirmation is repeated.
+pub const MAX_CONFIRMED_COPIES: usize = 1024;
 /// A listing is compressed in pieces of about this size.
 pub const LISTING_PIECE_BYTES: usize = 16 << 10;
 /// A file of up to this size is read whole before its download is answered.

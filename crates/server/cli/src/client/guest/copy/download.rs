@@ -161,8 +161,12 @@ impl Copying<'_> {
         }
         outcome?;
         // What has arrived stays here, so it need only be from one history of the machine.
-        let has_one_epoch = self.agent.epochs.borrow().len() == 1;
-        if has_one_epoch { Ok(()) } else { self.agent.confirm().await }
+        if self.agent.epochs.borrow().len() != 1 {
+            return self.agent.confirm().await;
+        }
+        // This only lets the agent forget the copy.
+        drop(tokio::time::timeout(crate::tuning::LEAVE_TIMEOUT, self.agent.confirm()).await);
+        Ok(())
     }
 
     /// Makes `top` here, with all that it holds.
