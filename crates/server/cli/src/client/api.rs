@@ -335,10 +335,11 @@ pub fn epoch_of<B>(answer: &Response<B>) -> Option<u64> {
     answer.headers().get("roost-epoch")?.to_str().ok()?.parse().ok()
 }
 
-/// Sends a request once, and reads its whole answer.
+/// Sends a request once, and reads its whole answer. That has `host` among its extensions.
 async fn exchange(host: &Entrance, request: Request<Body>) -> anyhow::Result<Response<Bytes>> {
     let answer = async {
-        let (head, body) = host.send(request).await?.into_parts();
+        let (mut head, body) = host.send(request).await?.into_parts();
+        head.extensions.insert(host.clone());
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     };
     tokio::time::timeout(CALL_TIMEOUT, answer).await?

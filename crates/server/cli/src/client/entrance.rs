@@ -3,8 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::{self, Poll};
 
 use anyhow::{Context, bail, ensure};
@@ -22,7 +22,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tower_service::Service;
 
 use crate::tuning::{CONNECT_TIMEOUT, MAX_MISSED_PROBES, PROBE_AFTER, PROBE_INTERVAL};
@@ -43,6 +43,8 @@ pub struct Entrance {
     http: Client<HttpsConnector<Connector>, Body>,
     /// Whether it ever has, so that the address is known to be right.
     has_answered: Arc<AtomicBool>,
+    /// When its kernel last answered a probe, which then serves for every connection that waits.
+    probed_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Entrance {
@@ -79,8 +81,13 @@ impl Entrance {
         let connector = HttpsConnector::new(Connector(tcp), tls.with_no_client_auth(), false, name);
         let http = Client::builder(TokioExecutor::new()).build(connector);
         let addresses = (host, uri.port_u16().unwrap_or(port)).to_socket_addrs()?;
-        let at =
-            |address| Self { address, scheme, http: http.clone(), has_answered: Arc::default() };
+        let at = |address| Self {
+            address,
+            scheme,
+            http: http.clone(),
+            has_answered: Arc::default(),
+            probed_at: Arc::default(),
+        };
         Ok(addresses.map(at).collect())
     }
 
@@ -113,13 +120,15 @@ impl Entrance {
     ///
     /// The kernel answers for a stopped process too, so a read has the host itself probed. Any other
     /// call waits, since the host would carry it out on continuing, after its user had gone on.
-    async fn vanished(&self, is_read: bool) {
+    pub async fn vanished(&self, is_read: bool) {
+        let probed_at = || self.probed_at.lock().expect("nothing panics with it");
         let probe = || async {
             if is_read {
                 let request = self.request(&Method::GET, "/healthz").body(Body::default())?;
                 self.http.request(request).await?;
-            } else {
+            } else if probed_at().is_none_or(|at| at.elapsed() >= PROBE_AFTER) {
                 TcpStream::connect(self.address).await?;
+                *probed_at() = Some(Instant::now());
             }
             anyhow::Ok(())
         };
@@ -129,7 +138,11 @@ impl Entrance {
                 sleep(PROBE_AFTER).await;
             }
             missed_probes = match timeout(CONNECT_TIMEOUT, probe()).await {
-                Ok(Err(error)) if is_unreachable(&error) => missed_probes + 1,
+                Ok(Err(error)) if is_unreachable(&error) => {
+                    // Such an error comes at once, and the way may soon be back.
+                    sleep(PROBE_INTERVAL).await;
+                    missed_probes + 1
+                }
                 Ok(_) => 0,
                 Err(_) => missed_probes + 1,
             };

@@ -20,9 +20,13 @@ use tokio_tungstenite::tungstenite::protocol::Role;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::api::{Api, explain};
+use super::entrance::Entrance;
 
 /// A connection that a guest has taken.
-pub struct Tunnel(Peekable<WebSocketStream<TokioIo<Upgraded>>>);
+pub struct Tunnel {
+    socket: Peekable<WebSocketStream<TokioIo<Upgraded>>>,
+    host: Entrance,
+}
 
 /// A host's last word on a tunnel that it has not opened.
 #[derive(Debug, thiserror::Error)]
@@ -45,13 +49,15 @@ impl Tunnel {
         if answer.status() != StatusCode::SWITCHING_PROTOCOLS {
             bail!(Refusal { status: answer.status(), why: explain(&answer) });
         }
+        let host = answer.extensions().get().cloned().context("no host has answered")?;
         let connection = TokioIo::new(hyper::upgrade::on(answer).await?);
-        Ok(Self(WebSocketStream::from_raw_socket(connection, Role::Client, None).await.peekable()))
+        let socket = WebSocketStream::from_raw_socket(connection, Role::Client, None).await;
+        Ok(Self { socket: socket.peekable(), host })
     }
 
     /// Waits for the guest's first bytes, and says whether they begin so. They are still to be carried.
     pub async fn begins_with(&mut self, prefix: &[u8]) -> bool {
-        let first = Pin::new(&mut self.0).peek().await;
+        let first = Pin::new(&mut self.socket).peek().await;
         matches!(first, Some(Ok(Message::Binary(bytes))) if bytes.starts_with(prefix))
     }
 
@@ -62,7 +68,7 @@ impl Tunnel {
         input: impl AsyncRead,
         output: &mut Option<impl AsyncWrite + Unpin>,
     ) -> anyhow::Result<()> {
-        let (mut to_host, mut from_host) = self.0.split();
+        let (mut to_host, mut from_host) = self.socket.split();
         let has_input_ended = Cell::new(false);
         let sending = async {
             let (mut input, mut buffer) = (pin!(input), BytesMut::new());
@@ -81,7 +87,12 @@ impl Tunnel {
         let receiving = async {
             let mut is_over = false;
             while !is_over {
-                let bytes = match from_host.next().await {
+                let message = tokio::select! {
+                    biased;
+                    message = from_host.next() => message,
+                    () = self.host.vanished(false) => None,
+                };
+                let bytes = match message {
                     Some(Ok(Message::Binary(bytes))) => bytes,
                     Some(Ok(Message::Close(Some(end)))) if end.code == CloseCode::Normal => {
                         is_over = true;

@@ -1,6 +1,7 @@
 //! The command line, when the first of its hosts loses power and so resets no connection.
 
 use std::os::fd::AsFd;
+use std::process::Stdio;
 use std::time::Duration;
 
 use socket2::{SockFilter, SockRef};
@@ -90,4 +91,31 @@ async fn a_call_that_was_given_up_does_not_arrive_once_the_host_is_back() {
     SockRef::from(&stream).detach_filter().unwrap();
     let late = timeout(Duration::from_secs(60), stream.read(&mut [0; 4096])).await;
     assert!(!matches!(late, Ok(Ok(1..))), "the call arrived after all");
+}
+
+/// H3252.
+#[tokio::test]
+async fn a_tunnel_breaks_though_its_host_has_not_acknowledged_its_last_bytes() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = tokio::process::Command::new(ROOST);
+    command.args(["proxy", "vole", "80"]).env("ROOST_TOKEN", "any").kill_on_drop(true);
+    command.env("ROOST_URL", format!("http://{}", listener.local_addr().unwrap()));
+    let mut proxy = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut input = proxy.stdin.take().unwrap();
+    input.write_all(b"hello").await.unwrap();
+    let next_request = async || {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+        stream
+    };
+    let machine = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}";
+    next_request().await.write_all(machine).await.unwrap();
+    let mut stream = next_request().await;
+    go_dark(&listener);
+    go_dark(&stream);
+    let opened = b"HTTP/1.1 101 OK\r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n";
+    stream.write_all(opened).await.unwrap();
+    let output = timeout(Duration::from_secs(90), proxy.wait_with_output()).await.expect("it hung");
+    let complaint = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(complaint.contains("its host has gone"), "{complaint}");
 }
