@@ -1,20 +1,25 @@
 //! The calls that clients have lately cancelled by a message of its own, which may have come to any host.
 
+use std::sync::Arc;
+
 use roost_types::Instant;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::calls::Answer;
 use crate::recent::Recent;
-use crate::tuning::api::REMEMBER_CANCELS_FOR;
+use crate::tuning::api::{MAX_UNHEARD_CANCELS, REMEMBER_CANCELS_FOR};
 
 pub(crate) struct Cancels {
     heard_at: Recent<[u8; 16], Instant>,
     news: Notify,
+    /// Each cancel that this host goes on announcing after it has answered holds a permit.
+    pub retries: Arc<Semaphore>,
 }
 
 impl Default for Cancels {
     fn default() -> Self {
-        Self { heard_at: Recent::new(REMEMBER_CANCELS_FOR), news: Notify::new() }
+        let retries = Semaphore::new(MAX_UNHEARD_CANCELS).into();
+        Self { heard_at: Recent::new(REMEMBER_CANCELS_FOR), news: Notify::new(), retries }
     }
 }
 

@@ -20,6 +20,8 @@ use crate::follower::{Beginning, END_TIMEOUT, Follower};
 
 /// How long a command may take that stands in for a call which an older agent lacks.
 pub const SCRIPT_TIMEOUT: Duration = Duration::from_secs(30);
+/// For how long the kill of a cancelled command is repeated. That is the longest timeout of MCP's `run`.
+const KILL_AFTER_CANCEL_FOR: Duration = Duration::from_secs(3600);
 
 /// One command, as one of its readers knows it.
 #[derive(Clone)]
@@ -132,8 +134,13 @@ impl Command {
         killed.map(|()| true).context("what it has started may still be running")
     }
 
+    /// After a cancel nobody may be left to hear of a failure, so this then outlasts an outage.
     pub(crate) async fn kill(&self) -> anyhow::Result<()> {
-        unless_moot(self.kill_known().await)
+        let mut patient = self.clone();
+        if self.cancel.is_cancelled() {
+            patient.agent.client.retry_timeout = KILL_AFTER_CANCEL_FOR;
+        }
+        unless_moot(patient.kill_known().await)
     }
 
     pub(crate) async fn running_pid(&self) -> anyhow::Result<Option<u32>> {

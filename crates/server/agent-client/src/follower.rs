@@ -112,7 +112,12 @@ impl Follower {
 
     /// What happens next. At its timeout or a cancel, the command is killed with all that it has started.
     pub async fn next(&mut self) -> anyhow::Result<Told> {
-        self.hear().await.context("the command began, but its end is unknown")
+        let told = self.hear().await;
+        // A cancel is not seen while this tries to attach again.
+        if told.is_err() && self.command.cancel.is_cancelled() && !self.is_killed {
+            drop(self.kill().await);
+        }
+        told.context("the command began, but its end is unknown")
     }
 
     async fn hear(&mut self) -> anyhow::Result<Told> {

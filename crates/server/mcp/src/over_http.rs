@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use http::{Request, Response};
+use http::{Request, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
@@ -36,10 +36,11 @@ type Answer = Response<UnsyncBoxBody<Bytes, Infallible>>;
 
 /// How a cancel that comes as a message of its own reaches the host that serves its call.
 pub trait Cancels: Sync {
-    /// Tells every host that `call` is cancelled.
-    fn announce(&self, call: &str) -> BoxFuture<'_, ()>;
+    /// Tells every host that `call` is cancelled, or gives false if some may never hear. `is_unique` says that
+    /// no other call can have that name.
+    fn announce(&self, call: &str, is_unique: bool) -> BoxFuture<'_, bool>;
 
-    /// Completes once this host is told so. `is_unique` says that no earlier call can have had that name.
+    /// Completes once this host is told so.
     fn heard(&self, call: &str, is_unique: bool) -> BoxFuture<'static, ()>;
 }
 
@@ -111,7 +112,14 @@ pub async fn respond(client: Client, request: Request<Bytes>, cancels: &dyn Canc
             let session = format!("{:032x}", rand::random::<u128>());
             answer.headers_mut().insert(SESSION_HEADER, session.try_into().expect("it is digits"));
         }
-        "notifications/cancelled" => cancels.announce(&name_of(params.request_id)).await,
+        "notifications/cancelled" => {
+            let is_told = cancels.announce(&name_of(params.request_id), session.is_some()).await;
+            if !is_told {
+                let why = "not every host has heard of the cancel; send it again";
+                answer = Response::new(Full::from(why).boxed_unsync());
+                *answer.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+            }
+        }
         _ => {}
     }
     answer

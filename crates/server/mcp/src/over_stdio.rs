@@ -12,6 +12,7 @@ use roost_agent_client::Client;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use tokio::io::{Empty, Stdin, Stdout};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
 use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
 use tokio_util::task::TaskTracker;
 
@@ -21,12 +22,12 @@ use crate::tools::Tools;
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// A longer line is not even searched for its id, and ends the session.
 const MAX_LINE_BYTES: usize = 256 << 20;
-/// How long the commands of a client that has gone may take to be killed.
+/// How long the commands of a client that has gone may take to be killed, even if a signal comes meanwhile.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Serves one client until standard input ends or a signal comes, and then kills the commands that it has left.
 pub async fn serve_stdio(client: Client) -> anyhow::Result<()> {
-    let tools = Tools::new(client);
+    let (patience, tools) = (client.retry_timeout, Tools::new(client));
     let lines = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), MAX_LINE_BYTES);
     let transport = Lines {
         input: FramedRead::new(tokio::io::stdin(), lines),
@@ -37,15 +38,23 @@ pub async fn serve_stdio(client: Client) -> anyhow::Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
     let mut hang_ups = signal(SignalKind::hangup())?;
     let serving = async { Ok(tools.clone().serve(transport).await?.waiting().await.map(drop)?) };
+    let mut signalled = async || {
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+            _ = hang_ups.recv() => {}
+        }
+    };
     let outcome = tokio::select! {
         outcome = serving => outcome,
-        _ = interrupts.recv() => Ok(()),
-        _ = terminations.recv() => Ok(()),
-        _ = hang_ups.recv() => Ok(()),
+        () = signalled() => Ok(()),
     };
     tools.stop.cancel();
     tools.runs.close();
-    drop(tokio::time::timeout(EXIT_TIMEOUT, tools.runs.wait()).await);
+    tokio::select! {
+        () = tools.runs.wait() => {}
+        _ = async { tokio::join!(sleep(EXIT_TIMEOUT), timeout(patience, signalled())) } => {}
+    }
     outcome
 }
 

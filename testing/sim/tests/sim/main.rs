@@ -4,6 +4,7 @@ mod backlogs;
 mod breakages;
 mod busy_fleet;
 mod cached_files;
+mod cancels;
 mod clocks;
 mod collection;
 mod create_floods;

@@ -59,7 +59,7 @@ impl Node {
     }
 
     /// Sends `news` once to every other host, whatever comes of it.
-    pub(super) async fn tell_peers(&self, news: Call) {
+    async fn tell_peers(&self, news: Call) {
         let (local, deadline) =
             (&self.local(), self.deadline().min(self.env().now() + STATUS_TIMEOUT));
         let news = &news;

@@ -24,6 +24,12 @@ pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub const TELL_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long a cancel may come before its call.
 pub const REMEMBER_CANCELS_FOR: Duration = Duration::from_secs(10);
+/// The pause between attempts to tell a host of a cancel.
+pub const CANCEL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// For how long those go on. No call lasts longer.
+pub const CANCEL_FOR: Duration = Duration::from_secs(3600);
+/// For how many cancels a host makes them after it has answered.
+pub const MAX_UNHEARD_CANCELS: usize = 1024;
 /// How long listings show the effect of a call that this host answered, in place of gossip's news.
 pub const HINTS_LAST: Duration = Duration::from_secs(8);
 /// How many images' logs a list of them reads at a time.

@@ -3,6 +3,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
+use roost_agent::protocol::envelope;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -22,8 +23,12 @@ struct Mcp {
 impl Mcp {
     /// It would go on trying for longer than any test waits.
     async fn start(url: &str, ca_cert: Option<&std::path::Path>) -> Self {
+        Self::retrying_for("600", url, ca_cert).await
+    }
+
+    async fn retrying_for(seconds: &str, url: &str, ca_cert: Option<&std::path::Path>) -> Self {
         let mut command = Command::new(ROOST);
-        command.args(["mcp", "--retry-s", "600"]).env("ROOST_URL", url).env("ROOST_TOKEN", "any");
+        command.args(["mcp", "--retry-s", seconds]).env("ROOST_URL", url).env("ROOST_TOKEN", "any");
         command.envs(ca_cert.map(|file| ("ROOST_CA_CERT", file)));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut process = command.spawn().unwrap();
@@ -141,4 +146,52 @@ async fn mcp_does_not_send_a_call_that_was_cancelled_while_its_host_was_down() {
     mcp.call("ping", json!({})).await;
     sleep(Duration::from_secs(1)).await;
     assert!(timeout(Duration::from_secs(5), listen().accept()).await.is_err());
+}
+
+/// The connection of the next request, whose path must have `part` in it.
+async fn request_for(part: &str, listener: &TcpListener) -> TcpStream {
+    let accepted = timeout(PATIENCE, listener.accept()).await;
+    let mut stream = BufReader::new(accepted.unwrap_or_else(|_| panic!("no {part}")).unwrap().0);
+    let (mut head, mut length) = (String::new(), 0);
+    while !head.ends_with("\r\n\r\n") {
+        assert!(stream.read_line(&mut head).await.unwrap() > 0);
+    }
+    if let Some(text) = head.lines().find_map(|it| it.strip_prefix("content-length: ")) {
+        length = text.parse().unwrap();
+    }
+    stream.read_exact(&mut vec![0; length]).await.unwrap();
+    assert!(head.lines().next().unwrap().contains(part), "{head}");
+    stream.into_inner()
+}
+
+/// W3253.
+#[tokio::test]
+async fn the_kill_of_a_cancelled_command_outlasts_an_outage_even_if_that_has_broken_its_stream() {
+    let refusal = b"HTTP/1.1 503 No\r\nroost-error: unavailable\r\nconnection: close\r\n\r\n";
+    for is_broken in [false, true] {
+        let host = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", host.local_addr().unwrap());
+        let mut mcp = Mcp::retrying_for("0", &url, None).await;
+        let tool = json!({"name": "run", "arguments": {"machine": "m", "command": "sleep 50"}});
+        mcp.send(json!({"jsonrpc": "2.0", "id": 99, "method": "tools/call", "params": tool})).await;
+        let mut stream = request_for("/Start", &host).await;
+        let start =
+            envelope(&json!({"event": {"start": {"pid": 7, "offset": 0, "has_timeout": true}}}));
+        stream.write_all(&[b"HTTP/1.1 200 OK\r\n\r\n", &*start].concat()).await.unwrap();
+        let mut look = None;
+        if is_broken {
+            stream.shutdown().await.unwrap();
+            look = Some(request_for("/v1/machines/m", &host).await);
+        }
+        let which = json!({"requestId": 99});
+        mcp.send(json!({"jsonrpc": "2.0", "method": "notifications/cancelled", "params": which}))
+            .await;
+        mcp.call("ping", json!({})).await;
+        if let Some(mut look) = look {
+            look.write_all(refusal).await.unwrap();
+        }
+        for _ in 0..3 {
+            request_for("/Kill", &host).await.write_all(refusal).await.unwrap();
+        }
+    }
 }

@@ -57,8 +57,8 @@ async fn serve(
 struct Fleet<'a>(&'a Node);
 
 impl Cancels for Fleet<'_> {
-    fn announce(&self, call: &str) -> BoxFuture<'_, ()> {
-        Box::pin(self.0.announce_cancel(hash_of(call)))
+    fn announce(&self, call: &str, is_unique: bool) -> BoxFuture<'_, bool> {
+        Box::pin(self.0.announce_cancel(hash_of(call), is_unique))
     }
 
     fn heard(&self, call: &str, is_unique: bool) -> BoxFuture<'static, ()> {
