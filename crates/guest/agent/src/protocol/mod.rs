@@ -28,6 +28,8 @@ pub const STREAM_TYPE: &str = "application/connect+json";
 pub const ENVIRONMENT_HEADER: &str = "roost-environment";
 /// The header in which a machine's owner gives the machine's life, as a number, with each command.
 pub const LIFE_HEADER: &str = "roost-life";
+/// The query with which a call has the host refuse it, rather than wake the machine.
+pub const NO_WAKE: &str = "?wake=false";
 /// The call that has the agent forget its keys and its ended commands, before its guest becomes an image.
 pub const FORGET_PATH: &str = "/forget";
 /// A host sends this byte during a command's stream if that may not be reaching its client. No

@@ -15,7 +15,8 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use roost_agent::protocol::{
-    BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER, LIFE_HEADER,
+    BASE64, CONFIRMS_AT_CLOSE, CONFIRMS_HEADER, ENVIRONMENT_HEADER, HEARS_DOUBT_HEADER,
+    LIFE_HEADER, NO_WAKE,
 };
 use roost_listener::guessing::{WatchedClient, is_for_output};
 use roost_node::{MachineInfo, MachineState, Node, Permit, Target, Transition};
@@ -262,10 +263,18 @@ pub async fn health(
 }
 
 /// Whether a request wakes its machine. One that only acknowledges a command's output must not, or
-/// no machine could be suspended while a client reads much of that.
+/// no machine could be suspended while a client reads much of that. Nor does one that says so.
 pub fn wakes(request: &RequestHead) -> bool {
     let is_acknowledgement = request.bytes.starts_with(b"POST /process.Process/Acknowledge ");
-    request.port != PORT || !(is_acknowledgement || super::usage::is_asked_for(request))
+    let says_so = || {
+        request
+            .bytes
+            .split(|byte| *byte == b' ')
+            .nth(1)
+            .is_some_and(|target| target.ends_with(NO_WAKE.as_bytes()))
+    };
+    request.port != PORT
+        || !(is_acknowledgement || says_so() || super::usage::is_asked_for(request))
 }
 
 /// Whether a call on an agent may wait for a command to read its input.
