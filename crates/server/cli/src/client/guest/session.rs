@@ -14,7 +14,7 @@ use roost_agent::protocol::process::{
     ACKNOWLEDGE_BYTES, Acknowledge, Attach, End, Event, EventMessage, Input, Output, Place,
     Reading, Resize, Select, SendInput, SendSignal, Signal, Start, Which, extend_checksum,
 };
-use roost_agent::protocol::{Blob, Code, Empty, Envelopes};
+use roost_agent::protocol::{Blob, Code, Empty, Envelopes, NO_WAKE};
 use rustix::stdio::{stderr, stdout};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
@@ -274,7 +274,7 @@ impl<'a> Session<'a> {
             let input = if self.on_terminal { Input::Pty } else { Input::Stdin };
             let (process, input) = (self.which.clone(), input(Blob(feed.pending.clone())));
             let message = SendInput { process, input, place: Some(feed.place) };
-            let send = async || self.tell("SendInput", &message).await;
+            let send = async || self.tell_unless_suspended("SendInput", &message).await;
             let sent = match send().await {
                 Err(error)
                     if is_fault(&error, Code::Unavailable) && self.is_input_counted.get() =>
@@ -291,7 +291,8 @@ impl<'a> Session<'a> {
             feed.place.offset += std::mem::take(&mut feed.pending).len() as u64;
         }
         let end = Select { process: self.which.clone(), place: Some(feed.place) };
-        let closed = self.agent.repeat(async || self.tell("CloseStdin", &end).await).await;
+        let closed =
+            self.agent.repeat(async || self.tell_unless_suspended("CloseStdin", &end).await).await;
         closed.map(drop).context("cannot send the end of the input")
     }
 
@@ -330,8 +331,17 @@ impl<'a> Session<'a> {
             resizes.recv().await;
             let pty = terminal::terminal().unwrap_or_default();
             let resize = Resize { process: self.which.clone(), pty };
-            self.agent.repeat(async || self.tell("Update", &resize).await).await?;
+            self.agent.repeat(async || self.tell_unless_suspended("Update", &resize).await).await?;
         }
+    }
+
+    /// For a call that may come while a suspend is under way, and before the stream has broken.
+    async fn tell_unless_suspended(
+        &self,
+        call: &str,
+        message: &impl Serialize,
+    ) -> anyhow::Result<bool> {
+        self.tell(&format!("{call}{NO_WAKE}"), message).await
     }
 
     /// Returns false if the command has ended or takes no more input, and its own stream will tell

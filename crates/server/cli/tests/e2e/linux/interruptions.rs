@@ -328,6 +328,22 @@ async fn no_attachment_is_advised_in_the_middle_of_a_slow_pipe() {
     assert!(code == 1 && complaint.contains("not had all its input"), "{code}: {complaint}");
 }
 
+/// W3256.
+#[tokio::test]
+async fn input_that_flows_does_not_undo_a_suspend() {
+    let lab = lab(2).await;
+    let entry = lab.client(1 - lab.owner("vole").await);
+    let mut command = script(&lab, "", "head -c 1000000 >/dev/null; echo; wc");
+    command.env("ROOST_URL", format!("http://{}", entry.addr()));
+    command.stdin(fs::File::open("/dev/zero").unwrap());
+    let mut exec = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    exec.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    succeeds(&mut lab.cli("suspend vole")).await;
+    let (_, complaint) = timeout(TEST_TIMEOUT, ended(exec)).await.expect("the suspend was undone");
+    assert!(complaint.contains("was suspended"), "{complaint}");
+    assert_eq!(entry.machine("vole").await.unwrap().state, "asleep");
+}
+
 #[tokio::test]
 async fn exec_does_not_undo_a_slow_suspend() {
     let lab = lab(1).await;
