@@ -33,7 +33,9 @@ use roost_types::{Code, Env, Error, Incarnation, IncarnationId, Instant, Name, N
 use crate::calls::KnownAbsence;
 use crate::host::Parts;
 use crate::tuning::events::KEPT_FOR;
-use crate::tuning::reconcile::{ENDED_LEASE_RETENTION, LEASE_READ_TIMEOUT, RESCUE_DELAY};
+use crate::tuning::reconcile::{
+    ENDED_LEASE_RETENTION, LEASE_READ_TIMEOUT, REJOIN_WITHIN, RESCUE_DELAY,
+};
 
 /// Where an incarnation's host stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,10 +126,12 @@ impl Absences {
         self.presence(owner.id) == Presence::MayReturn
     }
 
-    /// Whether the host of `holder` may be about to take its next lease.
+    /// Whether the host of `holder` may be about to take its next lease, if need be after a restart.
     pub fn may_rejoin(&self, holder: &Incarnation) -> bool {
         let has_successor = self.leased_addresses(Some(holder.id)).contains(&holder.address);
-        !has_successor && self.presence(holder.id) != Presence::Gone
+        let ended_at = self.gossip.ended_at(holder.id);
+        let may_restart = ended_at.is_some_and(|at| self.env.now() < at + REJOIN_WITHIN);
+        !has_successor && (may_restart || self.presence(holder.id) != Presence::Gone)
     }
 
     /// The hosts that have no lease, and may be running all the same with events that only they have.

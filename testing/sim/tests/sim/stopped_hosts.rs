@@ -238,7 +238,7 @@ fn the_rescue_of_a_dead_hosts_machine_does_not_take_it_from_a_later_owner_that_i
 
 #[test]
 fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
-    for (how, within_s) in [("stop", 35), ("kill", 32), ("crash", 12), ("exit", 8)] {
+    for (how, within_s) in [("stop", 35), ("kill", 32), ("crash", 27), ("exit", 23)] {
         scenario_times(
             2,
             Setup { max_format: Some(FleetFormat::OLDEST), ..hosts(1) },
@@ -258,10 +258,34 @@ fn the_format_waits_for_a_stopped_host_and_not_for_one_that_is_gone() {
                     world.send_crash_monitor(&old).await;
                 }
                 assert!(how != "exit" || world.terminate(&old).await);
-                assert!(world.until(seconds(within_s), has_risen).await, "{how}");
+                // W3257. It may be restarting.
+                assert!(!world.until(seconds(12), has_risen).await, "{how}");
+                assert!(world.until(seconds(within_s - 12), has_risen).await, "{how}");
             },
         );
     }
+}
+
+/// W3257.
+#[test]
+fn the_format_outlasts_a_restart_of_the_host_that_holds_it_and_rises_at_once_after_its_upgrade() {
+    scenario_times(3, Setup { max_format: Some(FleetFormat::OLDEST), ..hosts(1) }, async |world| {
+        let old = world.hosts().remove(0);
+        let limit = world.max_format.lock().take();
+        let new = [world.add_host(), world.add_host()];
+        let has_risen = || new.iter().any(|host| host.env.formats().has_v8());
+        world.pass_ms(10_000).await;
+        assert!(world.terminate(&old).await);
+        world.pass_ms(10_000).await;
+        *world.max_format.lock() = limit;
+        let old = world.restart(&old);
+        assert!(!world.until(seconds(60), has_risen).await);
+
+        assert!(world.terminate(&old).await);
+        *world.max_format.lock() = None;
+        world.restart(&old);
+        assert!(world.until(seconds(8), has_risen).await);
+    });
 }
 
 /// P1351.

@@ -107,6 +107,8 @@ pub const RESCUE_ROUND_PER_PAUSE: u32 = 10;
 
 /// How long the machines that a host released as it exited wait for it, unless they are asked for.
 pub const RETURN_WITHIN: Duration = PROMISED_WAIT;
+/// How long the fleet's format waits for that host: as long, and some more for it to take its lease.
+pub const REJOIN_WITHIN: Duration = fraction(RETURN_WITHIN, 3, 2);
 /// How many leases a fleet that is starting reads in a round, to learn which hosts it had.
 pub const FLEET_LEASE_READS_PER_ROUND: usize = 400;
 
