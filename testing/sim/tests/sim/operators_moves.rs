@@ -75,3 +75,20 @@ fn of_two_moves_for_one_epoch_only_one_succeeds() {
         assert!(moved == (Ok(()), refused) || moved == (refused, Ok(())), "{moved:?}");
     });
 }
+
+/// P3258.
+#[test]
+#[should_panic(expected = "the stream has blocked every move")]
+fn known_bug_an_endless_stream_blocks_every_move() {
+    scenario_times(1, hosts(2), async |world| {
+        let name = &running_machine(world).await;
+        let (owner, _) = owner_and_others(world, name);
+        let mut stream = crate::long_requests::enter(&owner, name).await.expect("all is well");
+        stream.hold_moves_up_for(seconds(15));
+        let give_up_at = world.now() + seconds(70);
+        while move_at(&owner, name, None).await.is_err() {
+            assert!(world.now() < give_up_at, "the stream has blocked every move");
+            world.pass_ms(1000).await;
+        }
+    });
+}
