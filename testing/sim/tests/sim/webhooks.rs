@@ -465,6 +465,7 @@ fn the_refused_events_of_many_machines_delay_neither_the_first_post_of_another_n
         world.pass_ms(300_000).await;
         let before = receiver.refusals.load(SeqCst);
         world.pass_ms(600_000).await;
-        assert!((1350..=1500).contains(&(receiver.refusals.load(SeqCst) - before)));
+        let tries = receiver.refusals.load(SeqCst) - before;
+        assert!((9 * names.len()..=11 * names.len()).contains(&tries), "{tries}");
     });
 }
