@@ -14,7 +14,7 @@ The next piece of input came while the suspend was under way and the stream had 
 
 ## Fix
 
-Input, its end and a resize are sent with `?wake=false`, which the owner refuses rather than wake the machine. After a refusal the client asks why the machine sleeps, and wakes it only if it is merely idle. Older hosts and all agents ignore the query.
+Input, its end and a resize are sent with `?wake=false`, which the owner refuses rather than wake the machine. An attached stream keeps a machine awake, so input never needs to wake one. Older hosts and all agents ignore the query.
 
 ## Tests
 
@@ -22,4 +22,4 @@ Input, its end and a resize are sent with `?wake=false`, which the owner refuses
 
 ## Cost
 
-Input for a machine that has gone idle under `connections_wait` takes two more round trips. The fix needs both the new command line and a new owner.
+The fix needs both the new command line and a new owner.

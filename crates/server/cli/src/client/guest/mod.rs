@@ -21,7 +21,7 @@ use hyper::body::Incoming;
 use roost_agent::protocol::filesystem::PLACE_HEADER;
 use roost_agent::protocol::process::Place;
 use roost_agent::protocol::{
-    BASE64, Code, Envelopes, MAX_MESSAGE_BYTES, NO_WAKE, RpcError, STREAM_TYPE, envelope, parse,
+    BASE64, Code, Envelopes, MAX_MESSAGE_BYTES, RpcError, STREAM_TYPE, envelope, parse,
 };
 use roost_types::{Name, Settings};
 use serde::Serialize;
@@ -65,19 +65,11 @@ impl<'a> Agent<'a> {
         self.send(Method::GET, "/health", "text/plain", || Ok(full(Bytes::new()))).await.is_ok()
     }
 
-    /// Whether the machine sleeps, and not because of a suspend.
-    async fn is_idle(&self) -> anyhow::Result<bool> {
-        let (machine, is_suspended) = self.api.machine(&self.machine).await?;
-        let sleeps = matches!(machine["state"].as_str(), Some("asleep" | "paused"));
-        Ok(sleeps && is_suspended != Some(true))
-    }
-
-    /// Sends a request until it may have had effect, and gives the answer if that is a success. One whose
-    /// `path` ends in [`NO_WAKE`] wakes only a machine that nobody has suspended.
+    /// Sends a request until it may have had effect, and gives the answer if that is a success.
     async fn send(
         &self,
         method: Method,
-        mut path: &str,
+        path: &str,
         content_type: &str,
         body: impl Fn() -> anyhow::Result<Body>,
     ) -> anyhow::Result<Response<Incoming>> {
@@ -108,14 +100,7 @@ impl<'a> Agent<'a> {
                     self.place.update(|it| it.map(|it| Place { offset: it.offset + 1, ..it }));
                     return Ok(answer);
                 }
-                Ok(answer) if may_retry && had_no_effect(&answer) => {
-                    if let Some(waking) = path.strip_suffix(NO_WAKE)
-                        && self.is_idle().await?
-                    {
-                        path = waking;
-                        continue;
-                    }
-                }
+                Ok(answer) if may_retry && had_no_effect(&answer) => {}
                 Ok(answer) if is_retryable(&answer) && !had_no_effect(&answer) => {
                     return Err(cut_off(self.complaint(answer).await));
                 }
