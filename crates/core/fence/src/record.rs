@@ -128,11 +128,27 @@ tagged! {
         required awaited: Vec<AwaitedGuest>,
         /// In a release, says that nobody has seen anything of the epochs after that of such a guest.
         ignorable unseen_since: Option<Epoch>,
-        /// If it was imported together with its tokens, the life that those are for.
+        /// If it was imported under a name that had had no later life, the life that its tokens are for.
         ignorable kept_life: Option<Life>,
         /// In a release, the host that is about to claim it. This is a hint, and binds nobody.
         ignorable heir: Option<IncarnationId>,
+        /// For a fork, what its [`Receipt`] has no place for. Builds of format 7 did not store this.
+        ignorable fork_answer: Option<ForkAnswer>,
+        /// See [`Machine::was_made_by`].
+        ignorable request_fields: u8,
+        /// In a release, its epoch, if a client had suspended the machine. A wake writes nothing, so no other
+        /// entry can tell.
+        ignorable suspended_in: Option<Epoch>,
     }
+}
+
+/// What a fork's caller was told, though it depended on the parent and the hosts of that moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkAnswer {
+    /// Whether it had memory that a host could resume.
+    pub is_memory_kept: bool,
+    /// When its parent had gone back, if that was news.
+    pub parent_went_back_unix_ms: Option<u64>,
 }
 
 tagged! {
@@ -228,6 +244,21 @@ tagged! {
         required is_unsynced: bool,
         /// Whether its guest had not parked, so that two runs from it may draw the same random numbers.
         ignorable is_unparked: bool,
+        /// Whether its programs may have written files since its last sync. It too must be resumed before it is
+        /// dropped, but a save that keeps it needs no sync. Builds of format 7 do not set this.
+        ignorable has_cached_files: bool,
+    }
+}
+
+impl Resume {
+    /// Whether the memory may hold the only copy of some files.
+    pub fn owes_a_sync(&self) -> bool {
+        self.is_unsynced || self.has_cached_files
+    }
+
+    /// Has its guest sync only before the memory is dropped, and no longer before a save.
+    pub fn put_sync_off(&mut self) {
+        (self.has_cached_files, self.is_unsynced) = (self.owes_a_sync(), false);
     }
 }
 
@@ -480,6 +511,11 @@ impl Record {
         run.map_or(self.epoch, |(first, _)| first)
     }
 
+    /// Whether it is the release of a machine that a client had suspended.
+    pub fn is_suspended(&self) -> bool {
+        self.machine().is_some_and(|it| it.suspended_in == Some(self.epoch))
+    }
+
     /// The [`Machine::unbroken`] of the next epoch, if that loses nothing.
     pub fn unbroken_into_next(&self) -> Option<(Epoch, Epoch)> {
         Some((self.unbroken_since(), self.epoch.next()))
@@ -658,6 +694,13 @@ impl Machine {
         if let Some(timeout) = &mut Arc::make_mut(&mut self.profile).timeout_unix_ms {
             *timeout = timeout.saturating_add(to_unix_ms).saturating_sub(from_unix_ms);
         }
+    }
+
+    /// Whether this is a repeat of the `request` that made it. A request's hash has no names of fields, and
+    /// so does not tell which of its optional `fields` it had. Those have a bit each, or 0 if not known.
+    pub fn was_made_by(&self, request: RequestId, fields: u8) -> bool {
+        let are_known = self.request_fields != 0 && fields != 0;
+        self.receipt.request == request && (!are_known || self.request_fields == fields)
     }
 
     /// Which of the machines that have had its name this is, as tokens tell it.

@@ -30,7 +30,7 @@ impl Item {
         match (log.kind, &mut record.state) {
             (Kind::Machine, State::Machine(machine)) => {
                 (machine.owner, machine.origin, machine.shares) = (None, None, Vec::new());
-                machine.keeps_running = false;
+                (machine.keeps_running, machine.suspended_in) = (false, None);
                 machine.saved = machine.saved.usable();
                 (machine.held, machine.awaited, machine.unseen_since, machine.heir) =
                     Default::default();
@@ -47,6 +47,19 @@ impl Item {
             _ => return None,
         }
         Some(Self { log, record: Record { base: None, ..record } })
+    }
+
+    /// Whether the entries between two readings have changed nothing that is exported. A running
+    /// machine writes many such entries, as it uploads its memory ahead of a save.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.record, &other.record);
+        (ours.epoch, ours.stamp, &ours.state) == (theirs.epoch, theirs.stamp, &theirs.state)
+    }
+
+    /// Whether `volume`, which was read later, has had no write since this machine's memory was saved.
+    pub fn was_saved_with(&self, volume: &Self) -> bool {
+        let resume = self.record.machine().and_then(|it| it.saved.resume.as_ref());
+        resume.zip(volume.record.volume()).is_some_and(|(it, now)| it.volume_writes == now.writes)
     }
 
     /// The volume that must go with it.

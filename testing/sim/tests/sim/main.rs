@@ -1,12 +1,15 @@
 //! Scripted scenarios under the simulator's checks, and tests of the simulator itself.
 
+mod accepted_changes;
 mod backlogs;
+mod births;
 mod breakages;
 mod busy_fleet;
 mod cached_files;
 mod cancels;
 mod clocks;
 mod collection;
+mod conditions;
 mod create_floods;
 mod dormant;
 mod environments;
@@ -48,6 +51,8 @@ mod regressions;
 mod relaying;
 mod resigning;
 mod restarts;
+mod revocations;
+mod run_ends;
 mod saves;
 mod schedules;
 mod script;
@@ -72,6 +77,7 @@ mod usage;
 mod volume_forks;
 mod waiting;
 mod warm_moves;
+mod ways_to_renew;
 mod webhooks;
 mod witnesses;
 mod zones;

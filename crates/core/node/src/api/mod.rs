@@ -7,6 +7,7 @@
 //! | `status`, `search`, `observe` | describing and listing machines |
 //! | `hosts`, `volumes`, `images`, `tokens`, `token_makers` | the other things that the API has |
 //! | `projects` | confining calls to a project, its quotas and its usage |
+//! | `revocations` | whether every host refuses a deleted project's tokens |
 //! | `secrets` | telling every host that a secret has changed |
 //! | `events` | telling a project what happens to its machines |
 //! | `superseded` | offering a guest whose machine was taken to its present owner |
@@ -30,6 +31,7 @@ mod profiles;
 mod projects;
 mod relocation;
 mod restores;
+mod revocations;
 mod saves;
 mod search;
 mod secrets;
@@ -45,7 +47,6 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use roost_fence::project::ProjectLife;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
@@ -91,11 +92,8 @@ pub struct Node {
     project: Option<Name>,
     /// The id of that project's token, if a client's call came with one.
     token: Option<Name>,
-    /// The memory that has been reserved already, within its project's quotas, for each machine that
-    /// this handle makes.
-    reserved_mib: u32,
-    /// The life of the project in which that was done.
-    reserved_in: Option<ProjectLife>,
+    /// The room that has been reserved already for the forks that this handle makes.
+    reserved: Option<Arc<projects::Reserved>>,
 }
 
 /// What the steps of one call share.
@@ -162,8 +160,7 @@ impl Node {
             call: None,
             project: None,
             token: None,
-            reserved_mib: 0,
-            reserved_in: None,
+            reserved: None,
         }
     }
 
@@ -184,7 +181,7 @@ impl Node {
     }
 
     /// Gives the call this much `time` from now, because its data has moved.
-    fn put_off_deadline(&self, time: Duration) -> Instant {
+    pub fn put_off_deadline(&self, time: Duration) -> Instant {
         let later = self.env().now() + time;
         let Some(call) = &self.call else { return later };
         call.lock().deadline = later;

@@ -117,24 +117,32 @@ impl Message {
         matches!(self, Self::Request { .. } | Self::Command { command: Command::Wake, .. })
     }
 
+    /// Whether it is a request that names an epoch. A claim for it begins another, in which it is refused.
+    pub fn is_request_for_one_epoch(&self) -> bool {
+        matches!(self, Self::Request { access, .. } if access.conditions.epoch.is_some())
+    }
+
+    /// Whether it asks for a checkpoint that `machine` has already.
+    pub fn repeats_checkpoint(&self, machine: &Machine) -> bool {
+        matches!(self.command(), Some(Command::Checkpoint { id }) if checkpoint(machine, id).is_ok())
+    }
+
     /// Whether it is a new timeout whose caller has stopped waiting.
     pub fn is_unawaited_timeout(&self) -> bool {
         matches!(self, Self::Command { command: Command::SetTimeout(_), reply, .. } if reply.is_closed())
     }
 
-    /// The only epoch in which it may be carried out on `machine`, if there is one. A repeated
+    /// The only epoch in which a command may be carried out on `machine`, if there is one. A repeated
     /// checkpoint gets its first answer in any.
     pub fn only_epoch(&self, machine: &Machine) -> Option<Epoch> {
         let Self::Command { command, envelope, .. } = self else { return None };
-        let is_repeat =
-            matches!(command, Command::Checkpoint { id } if checkpoint(machine, id).is_ok());
-        envelope.only_epoch(command).filter(|_| !is_repeat)
+        envelope.only_epoch(command).filter(|_| !self.repeats_checkpoint(machine))
     }
 
     /// Refuses what the owner of `machine`, whose record is in `epoch`, would be sure to refuse.
     pub fn check(&self, name: &Name, machine: &Machine, epoch: Epoch) -> Result<(), RouteError> {
         let (command, preconditions) = match self {
-            Self::Request { access, .. } => return check_request(*access, machine),
+            Self::Request { access, .. } => return check_request(*access, machine, epoch),
             Self::Command { command, envelope, .. } => (command, envelope.preconditions),
         };
         preconditions.check_caller(machine.life(), &machine.profile)?;
@@ -142,23 +150,7 @@ impl Message {
             let why = format!("machine {name} is in epoch {epoch}");
             return Err(RouteError::Failed(Code::EpochMismatch.because(why)));
         }
-        let checked = match command {
-            Command::Restore { id } | Command::DropCheckpoint { id } => {
-                checkpoint(machine, id).map(drop)
-            }
-            Command::Share { checkpoint } => check_share(machine, checkpoint.as_deref(), name),
-            Command::ShareWithVolume { checkpoint } => check_has_volume(machine, name)
-                .and_then(|()| check_share(machine, checkpoint.as_deref(), name)),
-            Command::Checkpoint { id } if checkpoint(machine, id).is_err() => {
-                check_room_for_checkpoint(machine)
-            }
-            Command::KeepSuperseded { guest, .. } => {
-                super::superseded::check_offer(machine, guest).map(drop)
-            }
-            Command::Update(update) => update.apply(&machine.settings).map(drop),
-            _ => Ok(()),
-        };
-        checked.map_err(RouteError::Failed)
+        check_command(command, name, machine).map_err(RouteError::Failed)
     }
 
     pub fn refuse(self, error: RouteError) {
@@ -166,6 +158,30 @@ impl Message {
             Self::Request { reply, .. } => drop(reply.send(Err(error))),
             Self::Command { reply, .. } => drop(reply.send(Err(error))),
         }
+    }
+}
+
+/// Refuses a `command` that the record of `machine` rules out.
+pub(super) fn check_command(
+    command: &Command,
+    name: &Name,
+    machine: &Machine,
+) -> Result<(), Error> {
+    match command {
+        Command::Restore { id } | Command::DropCheckpoint { id } => {
+            checkpoint(machine, id).map(drop)
+        }
+        Command::Share { checkpoint } => check_share(machine, checkpoint.as_deref(), name),
+        Command::ShareWithVolume { checkpoint } => check_has_volume(machine, name)
+            .and_then(|()| check_share(machine, checkpoint.as_deref(), name)),
+        Command::Checkpoint { id } if checkpoint(machine, id).is_err() => {
+            check_room_for_checkpoint(machine)
+        }
+        Command::KeepSuperseded { guest, .. } => {
+            super::superseded::check_offer(machine, guest).map(drop)
+        }
+        Command::Update(update) => update.apply(&machine.settings).map(drop),
+        _ => Ok(()),
     }
 }
 
@@ -178,8 +194,8 @@ pub(super) fn unsynced(name: &Name, why: impl std::fmt::Display) -> Error {
 }
 
 /// Refuses a request that could not reach the guest of `machine`, which has no owner.
-fn check_request(access: Access, machine: &Machine) -> Result<(), RouteError> {
-    access.check(&machine.settings, machine.life(), &machine.profile)?;
+fn check_request(access: Access, machine: &Machine, epoch: Epoch) -> Result<(), RouteError> {
+    access.check(&machine.settings, machine.life(), &machine.profile, epoch)?;
     let why = match access.port {
         Some(port) if machine.settings.image.as_str() == Settings::PROBE_IMAGE => {
             format!("the guest takes no connection: a probe has no port {port}")

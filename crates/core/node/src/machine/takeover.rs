@@ -8,7 +8,9 @@ use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, EventKind, Incarnation, Instant, LogName, Name, Row, WentBack};
+use roost_types::{
+    Code, Epoch, EventKind, Incarnation, IncarnationId, Instant, LogName, Name, Row, WentBack,
+};
 
 use super::context::{ActorContext, lapsed};
 use super::disks::Spaces;
@@ -37,6 +39,8 @@ pub(super) struct Takeover {
     pub is_rescued: bool,
     /// The epoch of an awaited guest, if nobody has seen anything of a later one.
     pub unseen_since: Option<Epoch>,
+    /// The owner that it was taken from, if that may return with its guest.
+    pub away: Option<IncarnationId>,
 }
 
 impl ActorContext {
@@ -178,14 +182,20 @@ impl ActorContext {
                 let position = machine.birth.position;
                 machines.fence.sweep_later(Intent { log: log.name().clone(), position });
             }
-            self.tell_of_takeover(machine, writer.last(), may_have_lost);
+            self.tell_of_takeover(last, writer.last(), may_have_lost);
         }
-        let is_rescued =
-            machine.owner.as_ref().is_some_and(|it| it.host != self.lease.incarnation().host);
+        let (is_rescued, away) = self.last_host_of(machine, awaits_guest);
         // Only a release has this field.
         let unseen_since = awaits_guest.then_some(last.epoch).or(machine.unseen_since);
         let Ok(machine) = claimed else { return Ok(Err(Fenced)) };
-        Ok(Ok(Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since }))
+        Ok(Ok(Takeover { machine, slot, prefetched, is_damaged, is_rescued, unseen_since, away }))
+    }
+
+    /// Whether a vacant `machine` was another host's, and its owner if the claim `awaits_guest` of that.
+    fn last_host_of(&self, machine: &Machine, awaits_guest: bool) -> (bool, Option<IncarnationId>) {
+        let owner = machine.owner.as_ref();
+        let is_another = owner.is_some_and(|it| it.host != self.lease.incarnation().host);
+        (is_another, owner.filter(|_| awaits_guest).map(|it| it.id))
     }
 
     /// Takes a slot for `machine`, unless the actor has one.
@@ -214,8 +224,10 @@ impl ActorContext {
         }
     }
 
-    fn tell_of_takeover(&self, before: &Machine, claim: &Record, may_have_lost: bool) {
-        let how = if before.owner.is_some() { "rescue" } else { "move" };
+    fn tell_of_takeover(&self, last: &Record, claim: &Record, may_have_lost: bool) {
+        self.status.update(|it| it.suspended_in = last.is_suspended().then_some(claim.epoch));
+        let had_owner = last.machine().is_some_and(|it| it.owner.is_some());
+        let how = if had_owner { "rescue" } else { "move" };
         metrics::counter!("roost_takeovers_total", "by" => how).increment(1);
         tracing::info!(machine = %self.name, epoch = %claim.epoch, how, "took over");
         let kind = if may_have_lost { EventKind::FailedOver } else { EventKind::Moved };
@@ -239,6 +251,7 @@ impl ActorContext {
             held: Vec::new(),
             unseen_since: None,
             heir: None,
+            suspended_in: None,
             unbroken: last.unbroken_into_next().filter(|_| !may_have_lost),
             ..machine.clone()
         });
@@ -398,10 +411,12 @@ impl ActorContext {
         match message.command() {
             // The claim would begin a new epoch, in which a call that names this one could only be refused.
             _ if message.only_epoch(machine).is_some() => false,
+            _ if message.repeats_checkpoint(machine) => false,
             // To refuse an extension could cost the whole machine, and not only its guest.
             Some(Command::SetTimeout(_)) => machine.profile.timeout_unix_ms.is_some(),
             // A snapshot has no guest to lose.
             Some(command) => command.needs_guest() || sealed::is_sealed(machine),
+            // Even one that names this epoch does, since its client learns of the failover from the refusal.
             None => true,
         }
     }

@@ -21,6 +21,7 @@ use super::extract::{
     Forced, IdempotencyKey, IfEpoch, Input, MachineCall, Named, ProjectCall, Reply, epoch_in,
 };
 use crate::error::ErrorBody;
+use crate::secrets::FirstUses;
 
 /// What to make a machine with.
 #[derive(Deserialize, Serialize, ToSchema)]
@@ -206,6 +207,17 @@ impl PartialSchema for Variables {
 }
 
 impl NewMachine {
+    /// Which it has of the fields that its hash leaves out when they are absent. A new one goes last.
+    fn optional_fields(&self) -> [bool; 5] {
+        [
+            self.labels.is_some(),
+            self.egress.is_some(),
+            self.wake_every_s.is_some(),
+            self.sleep_while_waiting.is_some(),
+            self.env.is_some(),
+        ]
+    }
+
     fn settings(&self, default: Settings) -> Settings {
         Settings {
             image: default.image,
@@ -435,13 +447,14 @@ pub async fn create(
 ) -> Reply<Response> {
     call.node.check_labels(new.labels.as_ref())?;
     let naming = call.node.naming(new.name.clone(), key.as_deref(), &("create", &new))?;
+    let (naming, first_uses) = (naming.with_fields(&new.optional_fields()), FirstUses::default());
     let make = || async {
         let settings = new.settings(match &new.image {
             Some(image) => call.node.default_settings(image).await?,
             None => Settings::default(),
         });
         let rules = new.egress.clone().unwrap_or_default();
-        let egress = api.store_rules(&rules, &call.node, call.node.project()).await?;
+        let egress = api.store_rules(&rules, &call.node, call.node.project(), &first_uses).await?;
         let environment = new.env.clone().unwrap_or_default();
         let extras = Extras {
             encrypted_environment: api.vault()?.keyring.encrypt_environment(&environment).await?,
@@ -455,10 +468,9 @@ pub async fn create(
         };
         call.node.create_named(&naming, settings, &extras).await
     };
-    let machine = call
-        .node
-        .or_first_answer(&naming, call.node.with_image(new.image.as_ref(), make).await)
-        .await?;
+    let made = call.node.with_image(new.image.as_ref(), make).await;
+    let made = call.node.or_first_answer(&naming, made).await;
+    let machine = api.bind_after(&call.node, first_uses, made).await?;
     // A repeat gets the first answer, though these may have been changed since.
     let machine = MachineInfo {
         sleeps_while_waiting: new.sleep_while_waiting == Some(true),
@@ -532,46 +544,66 @@ pub async fn update(
         let why = "a machine's token may change only idle_timeout_ms and pause";
         return Err(Code::Forbidden.because(why).into());
     }
-    let egress = match &new.egress {
-        Some(rules) => Some(need_outbound(api.store_rules_for(rules, &call).await?, new.outbound)?),
-        None => None,
+    let first_uses = FirstUses::default();
+    let updating = async {
+        let update = new.into_update(&api, &call, &first_uses).await?;
+        call.node.update(call.target(), update).await
     };
-    let egress_headers = match new.egress_headers {
-        Some(_) if egress.is_some() => {
-            let why = "give either `egress` or `egress_headers`, not both";
-            return Err(Code::Unprocessable.because(why).into());
-        }
-        headers @ Some(_) => {
-            let rules = EgressRules { headers, ..EgressRules::default() };
-            Some(api.store_rules_for(&rules, &call).await?.headers)
-        }
-        None => None,
-    };
-    let environment = match &new.env {
-        Some(plain) => Some(api.vault()?.keyring.encrypt_environment(plain).await?),
-        None => None,
-    };
-    let update = Update {
-        environment,
-        memory_mib: new.memory_mib,
-        disk_mib: new.disk_mib,
-        cpus: new.cpus,
-        idle_timeout_ms: new.idle_timeout_ms,
-        pause: new.pause,
-        public: new.public,
-        public_ports: new.public_ports.map(Ports::from_iter),
-        outbound: new.outbound,
-        labels: new.labels,
-        egress,
-        egress_headers,
-        wake_every_s: new.wake_every_s,
-        sleep_while_waiting: new.sleep_while_waiting,
-        ..Update::default()
-    };
-    let machine = call.node.update(call.target(), update).await?;
+    let updated = updating.await;
+    let machine = api.bind_after(&call.node, first_uses, updated).await?;
     let egress = api.rules_of(&machine, &call).await?;
     let (epoch, env_names) = (machine.epoch, env_names(&machine));
     Ok(at_epoch(epoch, Json(Machine { egress, env_names, ..api.describe(machine) })))
+}
+
+impl MachineUpdate {
+    /// Checks its rules, and encrypts what is to be stored so.
+    async fn into_update(
+        self,
+        api: &Api,
+        call: &MachineCall,
+        first_uses: &FirstUses,
+    ) -> roost_types::Result<Update> {
+        let egress = match &self.egress {
+            Some(rules) => Some(need_outbound(
+                api.store_rules_for(rules, call, first_uses).await?,
+                self.outbound,
+            )?),
+            None => None,
+        };
+        let egress_headers = match self.egress_headers {
+            Some(_) if egress.is_some() => {
+                let why = "give either `egress` or `egress_headers`, not both";
+                return Err(Code::Unprocessable.because(why));
+            }
+            headers @ Some(_) => {
+                let rules = EgressRules { headers, ..EgressRules::default() };
+                Some(api.store_rules_for(&rules, call, first_uses).await?.headers)
+            }
+            None => None,
+        };
+        let environment = match &self.env {
+            Some(plain) => Some(api.vault()?.keyring.encrypt_environment(plain).await?),
+            None => None,
+        };
+        Ok(Update {
+            environment,
+            memory_mib: self.memory_mib,
+            disk_mib: self.disk_mib,
+            cpus: self.cpus,
+            idle_timeout_ms: self.idle_timeout_ms,
+            pause: self.pause,
+            public: self.public,
+            public_ports: self.public_ports.map(Ports::from_iter),
+            outbound: self.outbound,
+            labels: self.labels,
+            egress,
+            egress_headers,
+            wake_every_s: self.wake_every_s,
+            sleep_while_waiting: self.sleep_while_waiting,
+            ..Update::default()
+        })
+    }
 }
 
 /// Delete a machine

@@ -15,6 +15,7 @@ use roost_types::egress::{Domain, Egress, Headers};
 use roost_types::{Code, Encrypted, Error, Name, Pairs, Result};
 
 use super::Vault;
+use super::first_uses::{DomainsByKey, FirstUses};
 use super::store::{check_domain, check_giver};
 use super::template::{self, Part};
 use crate::tuning::{MAX_RULE_HEADER_BYTES, MAX_SECRETS_IN_RULES};
@@ -77,15 +78,16 @@ fn check(plain: &PlainHeaders) -> Result<BTreeMap<Domain, &Pairs>> {
 
 impl Vault {
     /// Checks the headers that the caller of `node` sets on a machine of `project`, and the secrets that they
-    /// name, and encrypts them. Each secret that awaits its domains gets those to which they send it.
+    /// name, and encrypts them. Each secret that awaits its domains is held until [`Vault::bind_after`].
     pub async fn encrypt_headers(
         &self,
         node: &Node,
         project: Option<&Name>,
         plain: &PlainHeaders,
+        first_uses: &FirstUses,
     ) -> Result<BTreeMap<Domain, Headers>> {
         let checked = check(plain)?;
-        let first_uses = Mutex::new(BTreeMap::<String, BTreeSet<Domain>>::new());
+        let found = Mutex::new(DomainsByKey::new());
         let (mut encrypted, mut trials) = (BTreeMap::<_, Headers>::new(), Vec::new());
         for (domain, headers) in &checked {
             for (name, value) in *headers {
@@ -96,17 +98,15 @@ impl Vault {
                     if secret.giver.is_none() {
                         return check_domain(secret, domain);
                     }
-                    first_uses.lock().entry(key.into()).or_default().insert(domain.clone());
+                    found.lock().entry(key.into()).or_default().insert(domain.clone());
                     Ok(())
                 };
                 trials.push(async move { self.fill(project, value, &rule, admit).await });
             }
         }
         try_join_all(trials).await?;
-        let bind = |(key, domains): (String, BTreeSet<Domain>)| async move {
-            self.bind(node, &key, &Vec::from_iter(domains)).await
-        };
-        try_join_all(first_uses.into_inner().into_iter().map(bind)).await.map(|_| encrypted)
+        self.hold_all(node, first_uses, found.into_inner()).await?;
+        Ok(encrypted)
     }
 
     /// The headers of `rules` as they were written. Without `shows_values`, only their names are.
