@@ -6,6 +6,7 @@ mod births;
 mod breakages;
 mod busy_fleet;
 mod cached_files;
+mod cancels;
 mod clocks;
 mod collection;
 mod conditions;
