@@ -22,4 +22,4 @@ One function owns each try to its end, and times silence: see [the decision](../
 
 ## Cost
 
-Node.js asks for the host's health every 5 s while an upload is unanswered.
+Node.js asked for the host's health every 5 s while an upload was unanswered, until [P3162](P3162-upload-waits-for-a-frozen-host.md).

@@ -28,4 +28,19 @@ So this works with hosts of format 7 too, and `delete` takes one call where it t
 
 A kernel takes megabytes at once, so a finished write says nothing of progress. Python limits the unsent bytes with `TCP_NOTSENT_LOWAT`,
 and times each piece of 32 KiB. If an upload gets no answer all the same, and a host then gives the status, its next try has the long limit.
-Node.js has no such option, and `fetch` cannot reset a connection. So that SDK uses `node:http`, and asks for the host's health while an upload waits.
+Node.js has no such option, and `fetch` cannot reset a connection. So that SDK uses `node:http`, and does the same without the option.
+At first it asked for the host's health while an upload waited, but behind a load balancer another host answers that ([P3162](../bugs/P3162-upload-waits-for-a-frozen-host.md)).
+The option proved not to be needed on a slow link, where the kernel keeps its buffer small: 30 files of 1 MB at 8 Mbit/s took 32 s, and put 31 MB on the link.
+
+## Which command a process stands for
+
+After a restore its command may run on, and after a boot another may have its id ([W3160](../bugs/W3160-process-takes-another-command.md)). These were weighed, and the last was built.
+
+| Way | Against it |
+| --- | --- |
+| Keep it to the epoch of its start | It is dead after a harness's own restore, which was P3148. |
+| Raise `WentBack` once, and go on | The next `kill` still reaches the other command. |
+| Compare the arguments | A harness starts the same server again after a boot. |
+| Compare the command's start with the `Date` of the answer | Those are two clocks, and one has whole seconds. |
+| Put a mark in the start's answer | The hosts whose guests repeat ids would not give it. |
+| Read the command's start from the list, and compare it after a break | One more call for each `start`. |

@@ -264,6 +264,34 @@ class Histories(Fleet):
         self.assertRaises(WentBack, machine.reboot)
         machine.reboot()
 
+    def test_a_process_leaves_its_machine_a_went_back_of_its_own(self):
+        machine = self.machine
+        server = machine.start(["sleep", "999"])
+        self.roost.machine(machine.name).restore(machine.checkpoint())
+        self.assertRaises(WentBack, machine.process(server.pid).kill)
+        self.assertRaises(WentBack, server.kill)
+        machine.process(server.pid).kill()
+        self.assertEqual(server.wait().exit_code, 137)
+        self.assertRaises(WentBack, machine.listdir)
+        self.assertEqual(machine.listdir(), [])
+
+    def test_a_process_never_reaches_a_later_command_with_its_id(self):
+        machine, command = self.machine, ["sh", "-c", "echo up; exec sleep 999"]
+        # Ids then repeat after a restore, as they do after a boot under an earlier release's init.
+        rewind = ["sh", "-c", "echo 4999 >/proc/sys/kernel/ns_last_pid"]
+        checkpoint, earlier = machine.checkpoint(), {}
+        for _ in range(20):
+            self.assertEqual(machine.exec(rewind, user="root").exit_code, 0)
+            if (later := machine.start(command)).pid in earlier:
+                break
+            earlier[later.pid] = later, (found := machine.process(later.pid))
+            found.kill()
+            machine.restore(checkpoint)
+        for old in earlier[later.pid]:
+            self.assertRaises(NotFound, old.kill)
+            self.assertRaises(NotFound, old.wait)
+        self.assertIn(later.pid, [it["pid"] for it in machine.processes() if it["running"]])
+
     def test_a_command_that_has_begun_is_in_doubt_whatever_fails_later(self):
         self.machine.exec(["true"])
         limits = []

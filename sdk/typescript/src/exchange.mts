@@ -24,8 +24,7 @@ export interface Response {
 // Most calls are answered in 10 s, and a stream is never silent for longer. A save or an upload may take long.
 export const BRIEF_MS = 20_000;
 export const LONG_MS = 300_000;
-/** A longer body may take a while to send. */
-export const UPLOAD_BYTES = 16 << 10;
+export const PIECE_BYTES = 32 << 10;
 const CONNECT_MS = 10_000;
 // An idle connection is closed before a proxy would close it, perhaps under the next call.
 const POOL = { keepAlive: true, timeout: 4000 };
@@ -58,12 +57,9 @@ export async function exchange(host: string, target: string, { method, headers, 
     [isOver, reason] = [true, reason || why];
   }
 
-  /** The silence begins anew whenever `isHeard` says so, up to the limit of a long call. */
-  async function inTime<T>(work: Promise<T>, isHeard?: () => Promise<boolean>): Promise<T> {
-    const [timer, until] = [setTimeout(giveUp, silenceMs, "it was silent for too long"), performance.now() + LONG_MS];
-    let isWaiting = true;
-    const ask = async () => (await isHeard?.()) && isWaiting && performance.now() < until - silenceMs && timer.refresh();
-    const asking = isHeard && setInterval(ask, silenceMs / 4);
+  let silence: NodeJS.Timeout | undefined;
+  async function inTime<T>(work: Promise<T>): Promise<T> {
+    silence = setTimeout(giveUp, silenceMs, "it was silent for too long");
     try {
       return await work;
     } catch (failure) {
@@ -71,10 +67,18 @@ export async function exchange(host: string, target: string, { method, headers, 
       giveUp(message || String(code));
       throw new RoostError(`no answer from ${host}: ${reason}`, "no_answer", undefined, isConnected);
     } finally {
-      isWaiting = false;
-      clearTimeout(timer);
-      clearInterval(asking);
+      clearTimeout(silence);
+      silence = undefined;
     }
+  }
+
+  /** The silence begins anew with each piece that this connection takes, so an upload that makes progress is not cut. */
+  function sendFrom(start: number): void {
+    if (isOver) return;
+    silence?.refresh();
+    const end = start + PIECE_BYTES;
+    if (body && end < body.length) request.write(body.subarray(start, end), (error) => error || sendFrom(end));
+    else request.end(body?.subarray(start));
   }
 
   request.on("socket", (socket) => {
@@ -88,10 +92,8 @@ export async function exchange(host: string, target: string, { method, headers, 
     });
   });
   const answered = new Promise<http.IncomingMessage>((resolve, reject) => request.on("response", resolve).on("error", reject));
-  request.end(body);
-  // Node does not tell how much of an upload the kernel has sent. So its host is not silent while it answers other calls.
-  const isUpload = (body?.length ?? 0) > UPLOAD_BYTES;
-  const response = await inTime(answered, isUpload ? () => isWell(host) : undefined);
+  sendFrom(0);
+  const response = await inTime(answered);
 
   async function* read(): AsyncGenerator<Uint8Array> {
     const pieces = response[Symbol.asyncIterator]();
@@ -104,16 +106,6 @@ export async function exchange(host: string, target: string, { method, headers, 
   }
   const pairs = Object.entries(response.headers).map(([name, value]): [string, string] => [name, String(value)]);
   return { status: response.statusCode ?? 0, headers: new Headers(pairs), pieces: read() };
-}
-
-async function isWell(host: string): Promise<boolean> {
-  try {
-    const { status, pieces } = await exchange(host, "/healthz", { method: "GET", silenceMs: BRIEF_MS });
-    await wholeOf(pieces);
-    return status < 500;
-  } catch {
-    return false;
-  }
 }
 
 export async function wholeOf(pieces: AsyncIterable<Uint8Array>): Promise<Buffer> {

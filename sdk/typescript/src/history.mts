@@ -6,7 +6,7 @@
 import { randomInt } from "node:crypto";
 
 import { NotFound, RoostError, WentBack } from "./errors.mjs";
-import { UPLOAD_BYTES } from "./exchange.mjs";
+import { LONG_MS, PIECE_BYTES } from "./exchange.mjs";
 import { type Answer, encoded, type Hosts, jsonOf, type Parts, Patience, Tries } from "./hosts.mjs";
 import type { components } from "./types.mjs";
 
@@ -17,6 +17,8 @@ export interface Call extends Parts {
   needsPast?: boolean;
   /** It does so too if the machine may have lost anything from this epoch. */
   since?: number;
+  /** Whether it goes by `since` alone, and leaves the machine its `WentBack`. */
+  isApart?: boolean;
   /** The call's own number, and then those of abandoned calls. */
   change?: number[];
 }
@@ -30,14 +32,36 @@ export class History {
   readonly name: string;
   readonly #path: string;
   readonly #firstSeen: number;
-  #epoch: number;
+  epoch: number;
   /** What was done in an earlier epoch than this may be lost. */
   #unbrokenSince = 0;
   /** The earliest epoch of the calls that the user counts on. An object that is unused has nothing to lose. */
   #usedSince = Infinity;
+  /** The epoch that this object's last restore or reboot began. */
+  #askedIn = 0;
+  /** The epoch in which one of its processes last threw `WentBack`. */
+  toldIn = 0;
 
   constructor(hosts: Hosts, { name, epoch }: Status) {
-    [this.hosts, this.name, this.#path, this.#firstSeen, this.#epoch] = [hosts, name, `/v1/machines/${name}`, epoch, epoch];
+    [this.hosts, this.name, this.#path, this.#firstSeen, this.epoch] = [hosts, name, `/v1/machines/${name}`, epoch, epoch];
+  }
+
+  /** Whether anything from the epoch `since` may be lost. */
+  hasBroken(since: number): boolean {
+    return since < this.#unbrokenSince;
+  }
+
+  hasBrokenUnasked(since: number): boolean {
+    return this.hasBroken(Math.max(since, this.#askedIn));
+  }
+
+  /** From which epoch a new process's object counts on the machine, so that no series of them tells of one loss. */
+  untoldSince(): number {
+    return Math.max(this.#usedSince, this.toldIn);
+  }
+
+  wentBack(inDoubt: boolean): WentBack {
+    return new WentBack(`${this.name} may have gone back to saved state`, "went_back", 409, inDoubt);
   }
 
   /** The machine's status. This uses up no `WentBack`. */
@@ -49,13 +73,13 @@ export class History {
   }
 
   /** Makes a call, which is repeatable unless it says otherwise. */
-  async send(method: string, path: string, { needsPast = true, since = this.#usedSince, change, ...rest }: Call = {}): Promise<Answer> {
+  async send(method: string, path: string, { needsPast = true, since = this.#usedSince, isApart, change, ...rest }: Call = {}): Promise<Answer> {
     const [tries, parts] = [new Tries(this.hosts.retryS, method, rest.isRepeatable ?? true), encoded(rest)];
     for (const lag = new Patience(Math.max(this.hosts.retryS, 10)); ; ) {
-      const epoch = this.#epoch;
-      if (needsPast && Math.min(since, this.#usedSince) < this.#unbrokenSince) {
-        this.#usedSince = epoch;
-        throw new WentBack(`${this.name} may have gone back to saved state`, "went_back", 409, tries.inDoubt);
+      const epoch = this.epoch;
+      if (needsPast && this.hasBroken(isApart ? since : Math.min(since, this.#usedSince))) {
+        if (!isApart) this.#usedSince = epoch;
+        throw this.wentBack(tries.inDoubt);
       }
       const headers: Record<string, string> = { ...parts.headers, "Roost-If-Epoch": String(epoch) };
       if (change) headers["Roost-Attempt"] = change.toSpliced(1, 0, tries.count).join(" ");
@@ -70,7 +94,11 @@ export class History {
         }
         await tries.pauseAfter(outcome);
         // A refusal that comes during an upload can be lost in the reset that follows it.
-        if (outcome.status === undefined && (parts.bytes?.length ?? 0) > UPLOAD_BYTES) await this.#catchUp(epoch);
+        if (outcome.status === undefined && (parts.bytes?.length ?? 0) > PIECE_BYTES / 2) {
+          await this.#catchUp(epoch);
+          // A host has just answered, so if the next try is slow, the network or the guest is.
+          if (!parts.isStream) parts.silenceMs = LONG_MS;
+        }
       } catch (last) {
         if (last instanceof RoostError) last.inDoubt = tries.inDoubt;
         throw last;
@@ -95,8 +123,8 @@ export class History {
   /** Restores or reboots the machine. What that drops was asked for, so it throws no `WentBack`. */
   async beginEpoch(path: string, call: Call): Promise<Status> {
     const status = jsonOf<Status>(await this.send("POST", path, { ...call, isRepeatable: false }));
-    this.#usedSince = status.epoch;
-    [this.#epoch, this.#unbrokenSince] = [Math.max(this.#epoch, status.epoch), Math.max(this.#unbrokenSince, status.epoch)];
+    this.#usedSince = this.#askedIn = status.epoch;
+    [this.epoch, this.#unbrokenSince] = [Math.max(this.epoch, status.epoch), Math.max(this.#unbrokenSince, status.epoch)];
     return status;
   }
 
@@ -107,15 +135,15 @@ export class History {
 
   /** Whether the machine is now known to be in a later epoch than `tried`. */
   async #catchUp(tried: number): Promise<boolean> {
-    if (this.#epoch === tried) {
+    if (this.epoch === tried) {
       const answer = await this.look();
       const { epoch, unbroken_since_epoch } = jsonOf<Status>(answer);
-      if (answer.headers.has("roost-life") && epoch > this.#epoch) {
+      if (answer.headers.has("roost-life") && epoch > this.epoch) {
         const unbrokenSince = unbroken_since_epoch ?? epoch;
-        if (unbrokenSince > this.#epoch) this.#unbrokenSince = unbrokenSince;
-        this.#epoch = epoch;
+        if (unbrokenSince > this.epoch) this.#unbrokenSince = unbrokenSince;
+        this.epoch = epoch;
       }
     }
-    return this.#epoch > tried;
+    return this.epoch > tried;
   }
 }

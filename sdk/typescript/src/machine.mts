@@ -2,6 +2,7 @@ import { NotFound, RoostError } from "./errors.mjs";
 import { BRIEF_MS, LONG_MS } from "./exchange.mjs";
 import { History } from "./history.mjs";
 import { type Hosts, jsonOf, newKey } from "./hosts.mjs";
+import { Identity } from "./identity.mjs";
 import { Process, type Result, type WaitOptions } from "./process.mjs";
 import type { components } from "./types.mjs";
 
@@ -40,12 +41,14 @@ export class Machine {
   async start(command: string | string[], options: CommandOptions = {}): Promise<Process> {
     const json = { ...bodyOf(command, options), detach: true };
     const answer = await this.#history.send("POST", "/exec", { json, headers: newKey(), silenceMs: BRIEF_MS });
-    return new Process(this.#history, jsonOf<Schemas["Detached"]>(answer).pid);
+    const identity = new Identity(this.#history, jsonOf<Schemas["Detached"]>(answer).pid);
+    await identity.noteStart(Number(answer.headers.get("roost-epoch")));
+    return new Process(this.#history, identity);
   }
 
   /** A command that was started earlier, whose output is wanted from `offset`. */
   process(pid: number, offset = 0): Process {
-    return Object.assign(new Process(this.#history, pid), { offset });
+    return Object.assign(new Process(this.#history, new Identity(this.#history, pid)), { offset });
   }
 
   /** The commands that are running, and the last that have ended. */

@@ -4,6 +4,7 @@ import { RoostError, Suspended, WentBack } from "./errors.mjs";
 import { BRIEF_MS } from "./exchange.mjs";
 import type { History } from "./history.mjs";
 import { type Answer, newKey, Patience } from "./hosts.mjs";
+import { Identity } from "./identity.mjs";
 import type { components } from "./types.mjs";
 
 type Event = components["schemas"]["CommandEvent"];
@@ -55,6 +56,8 @@ export class Process {
   /** Whether some output was skipped, since it was written while nobody read it. */
   truncated = false;
   readonly #history: History;
+  /** An `exec` is one call of its machine, and ends at any break. */
+  readonly #calls: History | Identity;
   readonly #reader = randomInt(2 ** 48 - 1);
   readonly #key = newKey();
   #start: NewCommand | undefined;
@@ -63,9 +66,9 @@ export class Process {
   /** The epoch in which the first of its output was read. */
   #since: number | undefined;
 
-  constructor(history: History, which: number | NewCommand) {
-    this.#history = history;
-    if (typeof which === "number") this.pid = which;
+  constructor(history: History, which: Identity | NewCommand) {
+    [this.#history, this.#calls] = [history, which instanceof Identity ? which : history];
+    if (which instanceof Identity) this.pid = which.pid;
     else this.#start = which;
   }
 
@@ -86,7 +89,7 @@ export class Process {
 
   /** Kills it, with all that it has started. */
   async kill(): Promise<void> {
-    await this.#history.send("DELETE", `/processes/${this.pid}`, { silenceMs: BRIEF_MS });
+    await this.#calls.send("DELETE", `/processes/${this.pid}`, { silenceMs: BRIEF_MS });
   }
 
   /** With `maxBytes` the output is kept for the result too, which tells of a gap. Otherwise an error does. */
@@ -145,10 +148,10 @@ export class Process {
     const [headers, reader] = [{ Accept: "text/event-stream" }, this.#reader];
     if (this.#start) {
       const call = { json: this.#start, headers: { ...headers, ...this.#key }, query: { reader }, since, isStream: true };
-      return this.#history.send("POST", "/exec", call);
+      return this.#calls.send("POST", "/exec", call);
     }
     const query = { reader, offset: this.offset, encoding: "base64" };
-    return this.#history.send("GET", `/processes/${this.pid}/output`, { headers, query, since, isStream: true });
+    return this.#calls.send("GET", `/processes/${this.pid}/output`, { headers, query, since, isStream: true });
   }
 
   /** How many bytes the stream has skipped. */

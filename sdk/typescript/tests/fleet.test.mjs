@@ -188,23 +188,33 @@ test("histories: a try that a proxy has held does not undo a later call", async 
   assert.deepEqual([await proxy.release(), String(await patient.read("a/f"))], [422, "third"]);
 });
 
-test("histories: a try that is given up is reset, and an upload to a host that is well is not given up", async (t) => {
+test("histories: a try that is given up is reset, and only progress on its own connection keeps an upload", async (t) => {
   const { exchange, wholeOf } = await import(entry.replace(/index.mjs$/, "exchange.mjs"));
-  const ends = [];
+  const [ends, long] = [[], Buffer.alloc(96 << 20)];
   const listener = createServer((client) => {
     ends.push(new Promise((end) => client.on("error", (it) => end(it.code)).on("end", end)));
-    client.unref().once("data", async (data) => {
-      if (String(data).startsWith("DELETE")) return;
-      if (String(data).startsWith("PUT")) await sleep(7000);
-      client.write("HTTP/1.1 204 No Content\r\n\r\n");
+    let [head, bytes, pauses] = ["", 0, 0];
+    client.unref().on("data", (data) => {
+      head ||= data.toString("latin1").split("\r\n\r\n")[0];
+      bytes += data.length;
+      if (head.includes(" /frozen ")) return;
+      if (head.startsWith("GET") || bytes === head.length + 4 + long.length) client.write("HTTP/1.1 204 No Content\r\n\r\n");
+      else if (pauses < 72 && bytes > pauses << 19) {
+        // The first 36 MiB take over 7 s, and the kernels cannot hold the rest.
+        pauses += 1;
+        client.pause();
+        setTimeout(() => client.resume(), 100);
+      }
     });
   });
   await once(listener.listen(0, "127.0.0.1"), "listening");
   t.after(() => void listener.close());
   const url = `http://127.0.0.1:${listener.address().port}`;
-  await assert.rejects(exchange(url, "/", { method: "DELETE", silenceMs: 2000 }), { inDoubt: true });
+  await assert.rejects(exchange(url, "/frozen", { method: "DELETE", silenceMs: 2000 }), { inDoubt: true });
   assert.equal(await ends[0], "ECONNRESET");
-  const answer = await exchange(url, "/", { method: "PUT", body: randomBytes(99_000), silenceMs: 6000 });
+  const upload = exchange(url, "/frozen", { method: "PUT", body: randomBytes(99_000), silenceMs: 2000 }).catch((it) => it.code);
+  assert.equal(await Promise.race([upload, sleep(60_000, "it still waits", { ref: false })]), "no_answer");
+  const answer = await exchange(url, "/", { method: "PUT", body: long, silenceMs: 6000 });
   assert.deepEqual([answer.status, (await wholeOf(answer.pieces)).length], [204, 0]);
 });
 
@@ -238,6 +248,39 @@ test("histories: only a loss that the object did not ask for is thrown, and only
   await machine.update({ labels: { a: "b" } });
   await assert.rejects(machine.reboot(), WentBack);
   await machine.reboot();
+});
+
+test("histories: a process leaves its machine a WentBack of its own", async (t) => {
+  const machine = await machineFor(t);
+  const server = await machine.start(["sleep", "999"]);
+  await (await roost.machine(machine.name)).restore(await machine.checkpoint());
+  await assert.rejects(machine.process(server.pid).kill(), WentBack);
+  await assert.rejects(server.kill(), WentBack);
+  await machine.process(server.pid).kill();
+  assert.equal((await server.wait()).exit_code, 137);
+  await assert.rejects(machine.listdir(), WentBack);
+  assert.deepEqual(await machine.listdir(), []);
+});
+
+test("histories: a process never reaches a later command with its id", async (t) => {
+  const machine = await machineFor(t);
+  const [checkpoint, earlier] = [await machine.checkpoint(), new Map()];
+  // Ids then repeat after a restore, as they do after a boot under an earlier release's init.
+  const rewind = ["sh", "-c", "echo 4999 >/proc/sys/kernel/ns_last_pid"];
+  let later;
+  for (let tries = 0; tries < 20; tries++) {
+    assert.equal((await machine.exec(rewind, { user: "root" })).exit_code, 0);
+    later = await machine.start(["sh", "-c", "echo up; exec sleep 999"]);
+    if (earlier.has(later.pid)) break;
+    const found = machine.process(later.pid);
+    earlier.set(later.pid, [later, found]);
+    await found.kill();
+    await machine.restore(checkpoint);
+  }
+  for (const old of earlier.get(later.pid)) {
+    for (const call of ["kill", "wait"]) await assert.rejects(old[call](), NotFound);
+  }
+  assert((await machine.processes()).some((it) => it.pid === later.pid && it.running));
 });
 
 test("histories: a command that has begun is in doubt whatever fails later", async (t) => {

@@ -11,6 +11,7 @@ from .. import types
 from .._shared import NotFound, Output, Result, RoostError
 from .history import AsyncHistory
 from .hosts import BRIEF_S, LONG_S, AsyncHosts, new_key
+from .identity import AsyncIdentity
 from .process import MAX_OUTPUT_BYTES, AsyncProcess
 
 
@@ -63,11 +64,13 @@ class AsyncMachine:
         body = _command(command, stdin, cwd, env, user, timeout_s)
         body["detach"], body["keep_awake"] = True, keep_awake
         answer = await self._history.send("POST", "/exec", silence_s=BRIEF_S, json=body, headers=new_key())
-        return AsyncProcess(self._history, answer.json()["pid"])
+        identity = AsyncIdentity(self._history, answer.json()["pid"])
+        await identity.note_start(int(answer.headers["roost-epoch"]))
+        return AsyncProcess(self._history, identity)
 
     def process(self, pid: int, offset: int = 0) -> AsyncProcess:
         """A command that was started earlier, whose output is wanted from `offset`."""
-        return AsyncProcess(self._history, pid, offset)
+        return AsyncProcess(self._history, AsyncIdentity(self._history, pid), offset)
 
     async def processes(self) -> list[types.Process]:
         """The commands that are running, and the last that have ended."""

@@ -25,11 +25,29 @@ FIRST_EPOCH_MASK = 0xFFFF_FFFF
 class SyncHistory:
     def __init__(self, hosts: Hosts, status: types.Machine) -> None:
         self.hosts, self.name, self._path = hosts, status["name"], f"/v1/machines/{status['name']}"
-        self._first_seen = self._epoch = status["epoch"]
+        self._first_seen = self.epoch = status["epoch"]
         self._unbroken_since = 0
         """What was done in an earlier epoch than this may be lost."""
         self._used_since: int | None = None
         """The earliest epoch of the calls that the user counts on. An object that is unused has nothing to lose."""
+        self._asked_in = 0
+        """The epoch that this object's last restore or reboot began."""
+        self.told_in = 0
+        """The epoch in which one of its processes last raised `WentBack`."""
+
+    def has_broken(self, since: int | None) -> bool:
+        """Whether anything from the epoch `since` may be lost."""
+        return since is not None and since < self._unbroken_since
+
+    def has_broken_unasked(self, since: int | None) -> bool:
+        return self.has_broken(since) and self.has_broken(self._asked_in)
+
+    def untold_since(self) -> int | None:
+        """From which epoch a new process's object counts on the machine, so that no series of them tells of one loss."""
+        return self._used_since and max(self._used_since, self.told_in)
+
+    def went_back(self, in_doubt: bool) -> WentBack:
+        return WentBack(f"{self.name} may have gone back to saved state", "went_back", 409, in_doubt)
 
     def look(self) -> httpx2.Response:
         """The machine's status. This uses up no `WentBack`."""
@@ -46,20 +64,23 @@ class SyncHistory:
         is_repeatable: bool = True,
         needs_past: bool = True,
         since: int | None = None,
+        is_apart: bool = False,
         change: list[int] | None = None,
         headers: Mapping[str, str] | None = None,
         **parts: Any,
     ) -> httpx2.Response:
         """Makes a call. One that `needs_past` raises `WentBack` if the machine may have lost this object's calls, or
-        anything from the epoch `since`. `change` has the call's own number, and then those of abandoned calls."""
+        anything from the epoch `since`. One that `is_apart` goes by `since` alone, and leaves the machine its `WentBack`.
+        `change` has the call's own number, and then those of abandoned calls."""
         tries, lag = Tries(self.hosts.retry_s, method, is_repeatable), Patience(max(self.hosts.retry_s, 10))
         since, headers = since or self._used_since, dict(headers or {})
         is_upload = len(parts.get("content") or (parts.get("json") or {}).get("stdin") or "") > PIECE_BYTES // 2
         while True:
-            epoch, has_used = self._epoch, needs_past
-            if needs_past and any(it and it < self._unbroken_since for it in (since, self._used_since)):
-                self._used_since = epoch
-                raise WentBack(f"{self.name} may have gone back to saved state", "went_back", 409, tries.in_doubt)
+            epoch, has_used = self.epoch, needs_past
+            if needs_past and (self.has_broken(since) or not is_apart and self.has_broken(self._used_since)):
+                if not is_apart:
+                    self._used_since = epoch
+                raise self.went_back(tries.in_doubt)
             headers["Roost-If-Epoch"] = str(epoch)
             if change:
                 headers["Roost-Attempt"] = " ".join(map(str, [change[0], tries.count, *change[1:]]))
@@ -105,8 +126,8 @@ class SyncHistory:
     def begin_epoch(self, call: str, **parts: Any) -> types.Machine:
         """Restores or reboots the machine. What that drops was asked for, so it raises no `WentBack`."""
         status: types.Machine = (self.send("POST", call, is_repeatable=False, **parts)).json()
-        self._used_since = epoch = status["epoch"]
-        self._epoch, self._unbroken_since = max(self._epoch, epoch), max(self._unbroken_since, epoch)
+        self._used_since = self._asked_in = epoch = status["epoch"]
+        self.epoch, self._unbroken_since = max(self.epoch, epoch), max(self._unbroken_since, epoch)
         return status
 
     def acknowledge(self, pid: int, body: types.Acknowledgement, silence_s: float) -> None:
@@ -115,12 +136,12 @@ class SyncHistory:
 
     def _catch_up(self, tried: int) -> bool:
         """Whether the machine is now known to be in a later epoch than `tried`."""
-        if self._epoch == tried:
+        if self.epoch == tried:
             answer = self.look()
             status: types.Machine = answer.json()
-            if "roost-life" in answer.headers and status["epoch"] > self._epoch:
+            if "roost-life" in answer.headers and status["epoch"] > self.epoch:
                 unbroken_since = status.get("unbroken_since_epoch") or status["epoch"]
-                if unbroken_since > self._epoch:
+                if unbroken_since > self.epoch:
                     self._unbroken_since = unbroken_since
-                self._epoch = status["epoch"]
-        return self._epoch > tried
+                self.epoch = status["epoch"]
+        return self.epoch > tried

@@ -13,6 +13,7 @@ from .. import types
 from .._shared import NotFound, Output, Result, RoostError
 from .history import SyncHistory
 from .hosts import BRIEF_S, LONG_S, Hosts, new_key
+from .identity import SyncIdentity
 from .process import MAX_OUTPUT_BYTES, Process
 
 
@@ -65,11 +66,13 @@ class Machine:
         body = _command(command, stdin, cwd, env, user, timeout_s)
         body["detach"], body["keep_awake"] = True, keep_awake
         answer = self._history.send("POST", "/exec", silence_s=BRIEF_S, json=body, headers=new_key())
-        return Process(self._history, answer.json()["pid"])
+        identity = SyncIdentity(self._history, answer.json()["pid"])
+        identity.note_start(int(answer.headers["roost-epoch"]))
+        return Process(self._history, identity)
 
     def process(self, pid: int, offset: int = 0) -> Process:
         """A command that was started earlier, whose output is wanted from `offset`."""
-        return Process(self._history, pid, offset)
+        return Process(self._history, SyncIdentity(self._history, pid), offset)
 
     def processes(self) -> list[types.Process]:
         """The commands that are running, and the last that have ended."""

@@ -18,6 +18,7 @@ from .. import types
 from .._shared import SyncCallbacks, Output, Patience, Result, RoostError, Suspended, WentBack
 from .history import SyncHistory
 from .hosts import BRIEF_S, new_key
+from .identity import SyncIdentity
 
 MAX_OUTPUT_BYTES = 64 << 20
 # Whoever cancels a wait is not held up for longer.
@@ -29,9 +30,11 @@ _TAKING = threading.Lock()
 class Process:
     """A command in a machine. Its output comes once and in order, through moves and broken connections."""
 
-    def __init__(self, history: SyncHistory, which: int | types.NewCommand, offset: int = 0) -> None:
-        self.pid = which if isinstance(which, int) else 0
-        self._start: types.NewCommand | None = None if isinstance(which, int) else which
+    def __init__(self, history: SyncHistory, which: SyncIdentity | types.NewCommand, offset: int = 0) -> None:
+        self.pid = which.pid if isinstance(which, SyncIdentity) else 0
+        self._start: types.NewCommand | None = None if isinstance(which, SyncIdentity) else which
+        # An `exec` is one call of its machine, and ends at any break.
+        self._calls = which if isinstance(which, SyncIdentity) else history
         self._history, self._key, self._seed = history, new_key(), secrets.randbits(52)
         self._end: types.ExitEvent | None = None
         self._read_from(offset)
@@ -69,7 +72,7 @@ class Process:
 
     def kill(self) -> None:
         """Kills it, with all that it has started."""
-        self._history.send("DELETE", f"/processes/{self.pid}", silence_s=BRIEF_S)
+        self._calls.send("DELETE", f"/processes/{self.pid}", silence_s=BRIEF_S)
 
     def _read(self, max_bytes: int | None) -> Generator[Output, None]:
         """With `max_bytes` the output is kept for the result too, which tells of a gap. Otherwise an error does."""
@@ -123,9 +126,9 @@ class Process:
         headers, query = {"Accept": "text/event-stream"}, {"reader": self._reader}
         parts: dict[str, Any] = {"since": since, "stream": True}
         if self._start is not None:
-            return self._history.send("POST", "/exec", headers=headers | self._key, params=query, json=self._start, **parts)
+            return self._calls.send("POST", "/exec", headers=headers | self._key, params=query, json=self._start, **parts)
         rest = {**query, "offset": self.offset, "encoding": "base64"}
-        return self._history.send("GET", f"/processes/{self.pid}/output", headers=headers, params=rest, **parts)
+        return self._calls.send("GET", f"/processes/{self.pid}/output", headers=headers, params=rest, **parts)
 
     def _begin(self, event: types.StartEvent) -> int:
         """How many bytes the stream has skipped."""
