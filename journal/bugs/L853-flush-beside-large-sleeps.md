@@ -7,7 +7,7 @@
 ## How it shows
 
 On a link of 2 MiB/s beside several large sleeps, a periodic flush can save a root disk without its memory, so that a crash boots the machine. That takes over 8 MiB of
-changed memory, or over 1 MiB before the link is seen to be full. Letting larger saves pass the sleeps broke `flush-minute`.
+changed memory, or over 384 KiB while steps of 8 MiB are in flight ([L3080](L3080-tiny-flush-waits-for-slow-steps.md)). Letting larger saves pass the sleeps broke `flush-minute`.
 
 ## What holds
 

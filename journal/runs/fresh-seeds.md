@@ -44,7 +44,7 @@ At 3 in 20,000, CI's 50 fresh large seeds would fail one run in 130, so it has n
 | Scenario | Failed | What was seen |
 | --- | ---: | --- |
 | `a_sigterm_refuses_no_request_while_much_memory_is_uploaded` | 3 of 5 | A bug: [P1223](../bugs/P1223-sigterm-stops-copying-early.md). |
-| `a_running_machine_always_has_saved_memory_beside_neighbours_sleeps_that_take_minutes` | 1 of 4 | A flush went without its memory behind steps of 9 s each. That looks like [L853](../bugs/L853-flush-beside-large-sleeps.md), with less changed memory than it states. |
+| `a_running_machine_always_has_saved_memory_beside_neighbours_sleeps_that_take_minutes` | 1 of 4 | A flush went without its memory behind steps of 9 s each. A bug: [L3080](../bugs/L3080-tiny-flush-waits-for-slow-steps.md). |
 | `hosts_that_lag_hand_their_machines_over_in_time_when_they_are_cut_off` | 1 of 5 | The slowest machine took 10.39 s. It was not traced. |
 | `a_large_fleet_that_is_split_in_two_reads_few_leases` | 0 of 2 | |
 

@@ -29,6 +29,9 @@ pub const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An entry with no more pages than this needs no turn.
 pub const FREE_PAGES: usize = 4;
+/// A running guest's save of no more than this need not wait for the steps in flight. With its record it
+/// is a small upload, which the bucket's limiter does not queue behind their packs either.
+pub const TINY_SAVE_PAGES: usize = 3 * MIB / 8;
 /// A step may always have this many pages.
 pub const MIN_STEP_PAGES: usize = MIB;
 /// It may have this many unless the link has been seen to be short of room.
@@ -68,9 +71,11 @@ pub const QUICK_ROUND: Duration = Duration::from_secs(1);
 const FLOOR_PAGES_PER_S: usize = 2 * MIB;
 
 // A disk that is due waits for one step of memory, which gets at least a ninth of the link, and for
-// the other disks, which get four ninths. Two classes of memory share that ninth.
+// the other disks, which get four ninths. Two classes of memory share that ninth, each with a tiny
+// save beside its step.
 const _: () = {
-    let pages = 9 * 2 * MIN_STEP_PAGES + 9 * (MIN_BUDGET_PAGES + QUIET_RESERVE_PAGES) / 4;
+    let memory = 2 * (MIN_STEP_PAGES + TINY_SAVE_PAGES);
+    let pages = 9 * memory + 9 * (MIN_BUDGET_PAGES + QUIET_RESERVE_PAGES) / 4;
     let wait = Duration::from_secs(pages.div_ceil(FLOOR_PAGES_PER_S) as u64);
     assert!(is_shorter(FLUSH_LATE_AFTER.saturating_add(wait), MAX_RECOVERY_AGE));
 };

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::Conditions;
 use super::landed::Landed;
 use crate::tuning::uploads::{
-    BUDGET_TIME, MAX_STEP_PAGES, MIN_STEP_PAGES, STEP_TIME, USUAL_STEP_PAGES,
+    BUDGET_TIME, MAX_STEP_PAGES, MIN_STEP_PAGES, STEP_TIME, TINY_SAVE_PAGES, USUAL_STEP_PAGES,
 };
 
 /// A position in the queue, with a number that tells those of one instant apart.
@@ -33,6 +33,8 @@ pub(super) struct Turns {
     /// How many pages each has in flight, and since when.
     granted: BTreeMap<Ticket, (usize, Instant)>,
     pages_in_flight: usize,
+    /// The last tiny save that went though there was no room.
+    beside: Option<Ticket>,
 }
 
 impl Turns {
@@ -81,6 +83,8 @@ impl Turns {
     /// Grants every turn that has room. Two steps may be in flight, so that one is packed while the
     /// other is sent, unless the link is full anyway. Until a link is known to be full, those may take
     /// many seconds, so a hurried save that fits the least step goes beside them.
+    ///
+    /// They take no less once it is known. So one tiny hurried save at a time needs no room at all.
     pub fn grant(&mut self, conditions: &Conditions) {
         if self.waiting.is_empty() {
             return;
@@ -91,10 +95,15 @@ impl Turns {
             false if is_hurried && wanted <= MIN_STEP_PAGES => 2 * step + MIN_STEP_PAGES,
             false => 2 * step,
         };
-        while let Some((wanted, ticket)) = self.next(step)
-            && self.pages_in_flight + wanted.min(step)
-                <= limit(wanted, self.hurried.contains(&(wanted, ticket)))
-        {
+        while let Some((wanted, ticket)) = self.next(step) {
+            let is_hurried = self.hurried.contains(&(wanted, ticket));
+            if self.pages_in_flight + wanted.min(step) > limit(wanted, is_hurried) {
+                let is_taken = self.beside.is_some_and(|it| self.granted.contains_key(&it));
+                if !is_hurried || wanted > TINY_SAVE_PAGES || is_taken {
+                    return;
+                }
+                self.beside = Some(ticket);
+            }
             let is_first = self.waiting.keys().next() == Some(&ticket);
             self.passed_pages = if is_first { 0 } else { self.passed_pages + wanted.min(step) };
             let (_, sender) = self.waiting.remove(&ticket).expect("it is waiting");
@@ -102,7 +111,7 @@ impl Turns {
             self.granted.insert(ticket, (wanted.min(step), conditions.now));
             self.pages_in_flight += wanted.min(step);
             assert!(
-                self.pages_in_flight <= 2 * step + MIN_STEP_PAGES,
+                self.pages_in_flight <= 2 * step + MIN_STEP_PAGES || self.beside == Some(ticket),
                 "a class keeps to its limit"
             );
             let _ = sender.send(step);
@@ -159,6 +168,22 @@ mod tests {
             ticket.1
         });
         assert_eq!(order, [3, 0, 2, 1]);
+    }
+
+    /// L3080.
+    #[test]
+    fn one_tiny_hurried_save_at_a_time_goes_beside_steps_from_before_the_link_was_full() {
+        let (mut turns, full) = (Turns::default(), at(2, FULL));
+        assert_eq!(granted(&mut turns, &at(0, LinkState::default()), &[70 * MIB; 3]).len(), 2);
+        let sizes = [TINY_SAVE_PAGES, TINY_SAVE_PAGES, TINY_SAVE_PAGES + 1];
+        let _asked: Vec<_> = (0..).zip(sizes).map(|(n, it)| turns.ask((full.now, n), it)).collect();
+        (0..3).for_each(|number| turns.hurry((full.now, number)));
+        for expected in [vec![0], vec![1], vec![]] {
+            turns.grant(&full);
+            let beside: Vec<_> = turns.granted.range((full.now, 0)..).map(|(it, _)| it.1).collect();
+            assert_eq!(beside, expected);
+            beside.into_iter().for_each(|number| turns.end((full.now, number)));
+        }
     }
 
     #[test]
