@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** reading, in a check of the documents' contradictions (CT10).
 
 ## Cause

@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** a separate test of the clients.
 
 ## Known issue

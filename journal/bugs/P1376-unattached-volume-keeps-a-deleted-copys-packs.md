@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** trying [the stated limits](../decisions/stated-limits.md).
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** reading, in a check of [the documents' contradictions](../decisions/contradictions.md) (CT11).
 
 ## Cause

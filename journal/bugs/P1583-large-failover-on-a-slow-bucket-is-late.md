@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** the test of [P1581](P1581-rescue-pace-makes-a-failover-late.md), of which it may be the rest.
 
 ## Cause

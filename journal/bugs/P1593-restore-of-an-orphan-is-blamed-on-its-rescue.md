@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** looking for the mistake of [P1590](P1590-rolling-restart-fails-a-restore.md) elsewhere. It has been shown only in the simulator.
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** high
+
 **Found by:** a separate test of `51536816`, on real processes. [The simulator](../decisions/simulated-cpu.md#the-peak-load) shows it too.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 **State:** partly fixed
 
+**Harm:** high
+
 **Found by:** a separate test of `51536816`, on real processes. [The simulator](../decisions/simulated-cpu.md#the-peak-load) showed it too.
 
 ## How it showed

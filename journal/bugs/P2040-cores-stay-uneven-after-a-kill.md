@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** the simulator, at the peak load. It has not been measured on real processes.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** low
+
 **Found by:** one of some 20,000 fresh seeds of the simulator, on `2de6b649`.
 
 ## Known issue

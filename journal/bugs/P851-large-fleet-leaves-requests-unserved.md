@@ -2,6 +2,8 @@
 
 **State:** open
 
+**Harm:** high
+
 **Found by:** [runs on 400 hosts](../runs/faults-at-peak.md) and [of a Linux fleet](../runs/linux-fleet.md).
 
 Their faults were [run again on one computer](../runs/faults-at-peak.md#again-on-one-computer). The collapse after a wipe was [P1200](P1200-small-wakes-swamp-a-bucket.md).

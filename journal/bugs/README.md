@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 816: 783 fixed, 1 partly fixed, 18 open, 2 assumed, 12 limit.
+There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -165,6 +165,12 @@ There are 816: 783 fixed, 1 partly fixed, 18 open, 2 assumed, 12 limit.
 | L3180 | [An export paired a machine with a later state of its volume](L3180-export-pairs-a-machine-with-a-later-volume.md) | fixed |  |
 | L3183 | [A fork that was refused for a quota took a stopped host's machine](L3183-fork-refused-for-a-quota-takes-a-machine.md) | fixed |  |
 | L3192 | [One damaged pack kept a backup's projects from being restored](L3192-one-damaged-pack-blocks-a-restore.md) | fixed |  |
+| L3280 | [A slow reader loses part of a command's output in a restart of a host](L3280-restart-drops-a-slow-readers-output.md) | open |  |
+| L3281 | [A move drops the output of a command whose reader pauses for over 30 s](L3281-move-drops-a-paused-readers-output.md) | open |  |
+| L3282 | [A long outage of the bucket drops part of a command's output](L3282-outage-drops-a-commands-output.md) | open |  |
+| L3283 | [Polling a command's output can fail its `exec` in a move](L3283-poll-fails-an-exec-in-a-move.md) | open |  |
+| L3284 | [Many polls make a command forget a reader that is away](L3284-polls-make-a-command-forget-its-reader.md) | open |  |
+| L3285 | [A flood of new commands keeps running ones from following a move](L3285-new-commands-crowd-out-running-ones.md) | open |  |
 
 ## Security
 
@@ -255,6 +261,9 @@ There are 816: 783 fixed, 1 partly fixed, 18 open, 2 assumed, 12 limit.
 | S3105 | [Another project's token shut a public machine's owner out](S3105-foreign-token-takes-the-owners-lane.md) | fixed |  |
 | S3106 | [A traffic token could restart or delete the code interpreter's contexts](S3106-traffic-token-reaches-the-interpreters-contexts.md) | fixed |  |
 | S3150 | [An image told every project of its maker's commands](S3150-image-lists-its-makers-commands.md) | fixed |  |
+| S3293 | [A host behind a translated address, as on EC2, starts without TLS](S3293-private-address-needs-no-tls.md) | open |  |
+| S3294 | [By default, anybody can read `/metrics`](S3294-anybody-reads-the-metrics.md) | open |  |
+| S3297 | [Forks repeat the random bytes of a running program's own generator, such as OpenSSL's](S3297-forks-repeat-random-bytes.md) | open |  |
 
 ## Wrong answers
 
@@ -527,6 +536,11 @@ There are 816: 783 fixed, 1 partly fixed, 18 open, 2 assumed, 12 limit.
 | W3190 | [The machines of a second import ran their schedules with no call](W3190-second-import-wakes-by-itself.md) | fixed |  |
 | W3191 | [An export dropped a token with no word](W3191-export-drops-a-token-unsaid.md) | fixed |  |
 | W3193 | [Two different creates could be taken for repeats](W3193-two-creates-hash-alike.md) | fixed |  |
+| W3286 | [A suspended command is killed as timed out if its reader pauses](W3286-suspended-command-is-timed-out.md) | open |  |
+| W3287 | [A command that timed out after a move is later said not to have](W3287-timed-out-command-is-said-not-to-be.md) | open |  |
+| W3288 | [A script's `exit` under `set -e` gives 1 in an account that has Debian's `.bash_logout`](W3288-logout-file-replaces-an-exit-code.md) | open |  |
+| W3295 | [An empty `project` or `host` lists every machine](W3295-empty-filter-lists-everything.md) | open |  |
+| W3307 | [The dashboard strikes out living machines, tokens and volumes after a burst of new ones](W3307-dashboard-strikes-out-living-rows.md) | open |  |
 
 ## Hangs
 
@@ -853,3 +867,19 @@ There are 816: 783 fixed, 1 partly fixed, 18 open, 2 assumed, 12 limit.
 | P3109 | [Calls were charged by a guess, twice, or by token alone](P3109-calls-are-charged-by-guess-and-by-token.md) | fixed |  |
 | P3148 | [After a restore, a process raised `WentBack` at every call](P3148-process-raises-went-back-for-ever.md) | fixed |  |
 | P3152 | [The SDKs took a slow upload for a silent host, and stayed with a silent one](P3152-sdk-takes-slowness-for-silence.md) | fixed |  |
+| P3290 | [Machines that are handed to a new host during an outage of the bucket are refused until it ends](P3290-balancer-moves-machines-in-an-outage.md) | open |  |
+| P3291 | [A drain or a SIGTERM during an outage of the bucket stops the host's machines](P3291-drain-in-an-outage-stops-machines.md) | open |  |
+| P3292 | [Each move keeps the records of all a machine's checkpoints until the machine is deleted](P3292-moves-keep-checkpoints-records.md) | open |  |
+| P3296 | [Silent connections stall the admin port](P3296-silent-connections-stall-the-admin-port.md) | open |  |
+| P3298 | [Machines move to and fro for as long as one host is short of CPU](P3298-machines-move-to-and-fro.md) | open |  |
+| P3299 | [A waiting request can run seconds after its client has closed](P3299-request-runs-after-its-client-has-closed.md) | open |  |
+| P3300 | [A few dozen slow requests get the quick ones behind them refused](P3300-slow-requests-get-quick-ones-refused.md) | open |  |
+| P3301 | [A large read of a cold disk gets an idle server's requests refused](P3301-cold-read-gets-requests-refused.md) | open |  |
+| P3302 | [One client that hangs up gets others in a long queue refused](P3302-one-hang-up-gets-others-refused.md) | open |  |
+| P3303 | [A restore strands the requests that wait for its machine](P3303-restore-strands-waiting-requests.md) | open |  |
+| P3304 | [Cold wakes during an outage of the bucket get warm ones refused](P3304-cold-wakes-hold-up-warm-ones.md) | open |  |
+| P3305 | [Quotes in a container's `--env-file` become part of the operator's token](P3305-quotes-become-part-of-a-token.md) | open |  |
+| P3306 | [A PROXY header that is `LOCAL`, and has a family but no addresses, is refused](P3306-local-proxy-header-is-refused.md) | open |  |
+| P3308 | [A machine that is made in the dashboard gets no row after 100 others have come and gone](P3308-dashboard-omits-a-new-machine.md) | open |  |
+| P3309 | [First steps failed for a reader who had followed the README](P3309-first-steps-fails-after-the-readme.md) | fixed |  |
+| P3310 | [The guide's container had no certificate, so its host exited at once](P3310-container-lacks-its-certificate.md) | fixed |  |

@@ -1,0 +1,160 @@
+"""What several tests of known bugs set up alike. Unless a test says otherwise, its machine is named `m`."""
+
+import http.client
+import json
+import os
+import socket
+import struct
+import subprocess
+import threading
+from concurrent.futures import Future
+from contextlib import contextmanager
+
+from rig import BUCKET, PORT, TOKEN, given, in_parallel, until
+
+# With CONTROL=1 a test that reads this leaves its trigger out, and should then say "held".
+TRIGGER = not os.environ.get("CONTROL")
+MACHINE = "/v1/machines/m"
+SERVER = """
+import ssl, threading, time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+processor, posts = threading.Lock(), []
+class Handler(BaseHTTPRequestHandler):
+    protocol_version, wbufsize = "HTTP/1.1", 4096
+    def do_POST(self):
+        posts.append(self.path)
+        self.do_GET()
+    def do_GET(self):
+        _, verb, ms = (self.path + "/").split("/")[:3]
+        if verb == "wait":
+            time.sleep(int(ms) / 1000)
+        if verb == "spin":
+            with processor:
+                began = time.monotonic()
+                while time.monotonic() - began < int(ms) / 1000: pass
+        text = ssl.RAND_bytes(16).hex() if verb == "random" else str(len(posts))
+        self.wfile.write(f"HTTP/1.1 200 OK\\r\\nContent-Length: {len(text)}\\r\\n\\r\\n{text}".encode())
+ThreadingHTTPServer.request_queue_size = 256
+ThreadingHTTPServer(("", 8080), Handler).serve_forever()
+"""
+
+
+def step(fleet, method, path, body=None, **options):
+    """A call that the set-up needs to succeed."""
+    reply = fleet.insist(method, path, body, **{"seconds": 120, **options})
+    given(200 <= reply.status < 300, f"{method} {path} got {reply}")
+    return reply
+
+
+def in_background(task, *arguments, **options):
+    """Returns the task's future. A verdict does not wait for it."""
+    future = Future()
+    threading.Thread(target=lambda: future.set_result(task(*arguments, **options)), daemon=True).start()
+    return future
+
+
+def run(fleet, script, **fields):
+    return step(fleet, "POST", f"{MACHINE}/exec", {"script": script, **fields}, timeout=120).json
+
+
+def linux_machine(fleet, hosts, **fields):
+    fleet.start(hosts)
+    step(fleet, "POST", "/v1/machines", {"name": "m", "image": "base", "idle_timeout_ms": 0, **fields})
+    run(fleet, "true")
+
+
+def linux_server(fleet, hosts=1, **fields):
+    """Its paths are /spin/MS, /wait/MS and /random. All but the last answer with the number of POSTs so far."""
+    linux_machine(fleet, hosts, service=f"python3 -c '{SERVER}'", **fields)
+    given(until(lambda: ask(fleet, "/").status == 200, 120), "the server did not start")
+
+
+def ask(fleet, path, to="m", **options):
+    return fleet.call("GET", path, to=to, **options)
+
+
+def send_only(fleet, method, path):
+    """Sends the server a request, and returns its socket."""
+    client = socket.create_connection((fleet.ip(0), PORT))
+    lines = [f"{method} {path} HTTP/1.1", "Host: m.localhost", f"Roost-Token: {TOKEN}", "Content-Length: 0", "", ""]
+    client.sendall("\r\n".join(lines).encode())
+    return client
+
+
+def reset(client):
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.close()
+
+
+class Events:
+    """An event stream of the API. Nothing is read from it but what is asked for."""
+
+    def __init__(self, fleet, method, path, body=None):
+        self.connection = http.client.HTTPConnection(fleet.ip(0), PORT, timeout=120)
+        headers = {"Accept": "text/event-stream", "Content-Type": "application/json", "Authorization": f"Bearer {TOKEN}"}
+        self.connection.request(method, path, body and json.dumps(body), headers)
+        self.answer = self.connection.getresponse()
+        given(self.answer.status == 200, f"{path} got {self.answer.status}")
+
+    def __iter__(self):
+        return (json.loads(it.removeprefix(b"data:")) for it in self.answer if it.startswith(b"data:"))
+
+    def cut(self):
+        self.answer.close()
+        reset(self.connection.sock)
+
+
+def sdk_machine(fleet, hosts):
+    from roost import Roost
+
+    return Roost([f"http://{fleet.ip(it)}:{PORT}" for it in hosts], TOKEN).machine("m")
+
+
+def count_output(process, on_piece=lambda size: None):
+    """Returns how many bytes the Python SDK gives of a command's output, and how that ends."""
+    from roost import RoostError
+
+    size = 0
+    try:
+        for piece in process.output():
+            size += len(piece.data)
+            on_piece(len(piece.data))
+    except RoostError as error:
+        return size, repr(error)
+    return size, "no error"
+
+
+def use_private_address(fleet):
+    """Gives the one host that is still to start a private address, and returns another for a client."""
+    for address in "10.9.0.1", "10.9.0.2":
+        subprocess.run(["ip", "address", "add", address, "dev", "lo"], check=True)
+    fleet.ip = lambda host: BUCKET if host == "bucket" else "10.9.0.1"
+    return "10.9.0.2"
+
+
+def start_in_zone(fleet, host):
+    """Hosts in three zones ride out 30 s of an outage."""
+    given(fleet.start_host(host, "--zone", "abc"[host % 3]), "a host did not start")
+
+
+def small_probes(fleet, count, **fields):
+    names = [f"p{it:03}" for it in range(count)]
+    bodies = [{"name": it, "memory_mib": 1, "disk_mib": 1, **fields} for it in names]
+    in_parallel(lambda body: step(fleet, "POST", "/v1/machines", body), bodies, 8)
+    return names
+
+
+@contextmanager
+def dashboard(fleet):
+    """The operator's page in Chromium, once it shows a machine."""
+    import shutil
+
+    from playwright.sync_api import sync_playwright
+
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+        page.goto(f"http://{fleet.ip(0)}:{PORT}/")
+        page.fill("#token", TOKEN)
+        page.press("#token", "Enter")
+        page.locator("#machines tr").first.wait_for()
+        yield page
