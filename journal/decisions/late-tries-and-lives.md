@@ -24,6 +24,9 @@ The plan was to add the life to the answers of creates, forks and lists. But epo
 The status has the life, which holds the machine's first epoch, and that is later than any epoch of an earlier machine.
 So this works with hosts of format 7 too, and `delete` takes one call where it took two.
 
+That was wrong for a fleet that is restored from an export, where epochs can begin again ([W3170](../bugs/W3170-object-deletes-another-machine-after-a-restore.md)).
+So an object now also reads its life before its first call, and names it. That is one try, so that a status which cannot be had fails no call.
+
 ## Timing an upload's silence
 
 A kernel takes megabytes at once, so a finished write says nothing of progress. Python limits the unsent bytes with `TCP_NOTSENT_LOWAT`,

@@ -57,6 +57,7 @@ class HoldingProxy:
     def __init__(self):
         self.method, self.held, listener = None, queue.Queue(), socket.create_server(("127.0.0.1", 0))
         host, port = next(iter(HOSTS.values()))["address"].rsplit(":", 1)
+        self.rewrite = lambda data: data
         self.url, self.host = f"http://127.0.0.1:{listener.getsockname()[1]}", (host, int(port))
 
         def carry(source, sink):
@@ -69,7 +70,7 @@ class HoldingProxy:
                         self.held.put(data)
                         source.sendall(b"HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\n\r\n")
                     else:
-                        sink.sendall(data)
+                        sink.sendall(self.rewrite(data))
 
         def serve():
             while True:
@@ -249,6 +250,26 @@ class Histories(Fleet):
             old.delete()
         self.assertEqual((later.status()["epoch"], later.status()["pause"]), (later.info["epoch"], False))
         later.delete()
+
+    def test_an_object_never_reaches_a_machine_that_a_restored_fleet_has_under_its_name(self):
+        proxy = HoldingProxy()
+        roost = self.enterContext(Roost(proxy.url))
+        roost.create(name="own2", image="probe").delete()
+        made = [roost.create(name=it, image="probe") for it in ("own1", "own2")]
+        found, others = [roost.machine(it.name) for it in made], [self.roost.create(name=it, image="probe") for it in ("new1", "new2")]
+        for it in made:
+            it.checkpoint()
+        # One name goes to a machine in the same epoch, and the other to an earlier life in a later epoch.
+        while others[1].restore(others[1].checkpoint())["epoch"] <= made[1].info["epoch"]:
+            pass
+        proxy.rewrite = lambda data: data.replace(b"/v1/machines/own", b"/v1/machines/new")
+        for old in *made, *found:
+            for call in old.checkpoint, old.status:
+                self.assertRaises(NotFound, call)
+            old.delete()
+        self.assertEqual([it.status()["name"] for it in others], ["new1", "new2"])
+        for name in "own1", "own2", "new1", "new2":
+            self.roost.machine(name).delete()
 
     def test_only_a_loss_that_the_object_did_not_ask_for_is_raised_and_only_once(self):
         machine = self.machine

@@ -2,6 +2,7 @@
 //
 // Every call names the epoch that it is meant for. Epochs go on rising when a name is used again, so no call reaches a later
 // machine of the name. When one is refused, the status tells whether the machine has moved, gone back or been replaced.
+// A fleet that is restored from an export may give an epoch out again, so a call also names the life, once a status has shown it.
 
 import { randomInt } from "node:crypto";
 
@@ -26,6 +27,7 @@ export interface Call extends Parts {
 // The most abandoned calls that one call may name, and that a client remembers.
 const MAX_NAMED = 100;
 const MAX_ABANDONED = 10_000;
+const FIRST_EPOCH_MASK = 0xffff_ffffn;
 
 export class History {
   readonly hosts: Hosts;
@@ -33,6 +35,8 @@ export class History {
   readonly #path: string;
   readonly #firstSeen: number;
   epoch: number;
+  /** Its `Roost-Life`, if that is known. */
+  #life = 0n;
   /** What was done in an earlier epoch than this may be lost. */
   #unbrokenSince = 0;
   /** The earliest epoch of the calls that the user counts on. An object that is unused has nothing to lose. */
@@ -67,14 +71,36 @@ export class History {
   /** The machine's status. This uses up no `WentBack`. */
   async look(): Promise<Answer> {
     const answer = await this.hosts.send("GET", this.#path);
-    const firstEpoch = Number.parseInt(answer.headers.get("roost-life")?.slice(-8) ?? "0", 16);
-    if (firstEpoch <= this.#firstSeen) return answer;
-    throw new NotFound(`${this.name} has been deleted, and a later machine has its name`, "not_found", 404);
+    const refusal = this.recognize(answer);
+    if (refusal) throw refusal;
+    return answer;
+  }
+
+  /** Learns the life from a status, or gives the error for one that is another machine's. */
+  recognize(status: Answer): RoostError | undefined {
+    const [life, own] = [BigInt(`0x${status.headers.get("roost-life") ?? 0}`), this.#life];
+    const [first, ownFirst] = [life & FIRST_EPOCH_MASK, own & FIRST_EPOCH_MASK];
+    const isBehind = jsonOf<Status>(status).epoch < this.#firstSeen;
+    // The high bits are a mark of its birth, which a life may lack.
+    const isOther = life && own && life !== own && life !== ownFirst && first !== own;
+    if (isOther && first < ownFirst && isBehind) return new RoostError(`the fleet shows an earlier machine as ${this.name}`, "unavailable", 503);
+    if (isOther || first > this.#firstSeen) return new NotFound(`${this.name} has gone, and another machine has its name`, "not_found", 404);
+    if (!isBehind && life > own) this.#life = life;
+    return undefined;
+  }
+
+  /** One try for the status, which fails only if the machine has been replaced. */
+  async #glance(): Promise<void> {
+    const status = await this.hosts.sendOnce("GET", this.#path, {}).catch(() => undefined);
+    const refusal = status && this.recognize(status);
+    if (refusal instanceof NotFound) throw refusal;
   }
 
   /** Makes a call, which is repeatable unless it says otherwise. */
   async send(method: string, path: string, { needsPast = true, since = this.#usedSince, isApart, change, ...rest }: Call = {}): Promise<Answer> {
     const [tries, parts] = [new Tries(this.hosts.retryS, method, rest.isRepeatable ?? true), encoded(rest)];
+    if (!this.#life) await this.#glance();
+    if (this.#life) parts.headers = { ...parts.headers, "Roost-If-Life": this.#life.toString(16) };
     for (const lag = new Patience(Math.max(this.hosts.retryS, 10)); ; ) {
       const epoch = this.epoch;
       if (needsPast && this.hasBroken(isApart ? since : Math.min(since, this.#usedSince))) {
@@ -92,6 +118,8 @@ export class History {
           if (!(await this.#catchUp(epoch))) await lag.pauseAfter(outcome);
           continue;
         }
+        // A host takes an earlier machine of the name to be on its way out, but a restore may have brought it back.
+        if (outcome.code === "unavailable" && (this.#life & FIRST_EPOCH_MASK) > 1) await this.#glance();
         await tries.pauseAfter(outcome);
         // A refusal that comes during an upload can be lost in the reset that follows it.
         if (outcome.status === undefined && (parts.bytes?.length ?? 0) > PIECE_BYTES / 2) {

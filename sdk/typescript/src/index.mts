@@ -26,7 +26,8 @@ export class Roost {
 
   /** The machine that has this name. This does not wake it. */
   async machine(name: string): Promise<Machine> {
-    return new Machine(this.#hosts, await this.call("GET", `/v1/machines/${encodeURIComponent(name)}`));
+    const answer = await this.#hosts.send("GET", `/v1/machines/${encodeURIComponent(name)}`);
+    return new Machine(this.#hosts, jsonOf(answer), answer);
   }
 
   /** The machines that have all of `labels`, by name. The list may lag by a moment. */

@@ -1,7 +1,7 @@
 import { NotFound, RoostError } from "./errors.mjs";
 import { BRIEF_MS, LONG_MS } from "./exchange.mjs";
 import { History } from "./history.mjs";
-import { type Hosts, jsonOf, newKey } from "./hosts.mjs";
+import { type Answer, type Hosts, jsonOf, newKey } from "./hosts.mjs";
 import { Identity } from "./identity.mjs";
 import { Process, type Result, type WaitOptions } from "./process.mjs";
 import type { components } from "./types.mjs";
@@ -24,8 +24,9 @@ export class Machine {
   readonly info: Schemas["Machine"];
   readonly #history: History;
 
-  constructor(hosts: Hosts, status: Schemas["Machine"]) {
+  constructor(hosts: Hosts, status: Schemas["Machine"], answer?: Answer) {
     [this.name, this.info, this.#history] = [status.name, status, new History(hosts, status)];
+    if (answer) this.#history.recognize(answer);
   }
 
   /**

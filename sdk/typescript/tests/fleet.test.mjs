@@ -150,7 +150,7 @@ async function holdingProxy() {
     server.unref().pipe(client.unref());
     client.on("data", (data) => {
       if (proxy.method && String(data).startsWith(proxy.method)) [proxy.method, held, isHolding] = [undefined, "", true];
-      if (!isHolding) return void server.write(data);
+      if (!isHolding) return void server.write(proxy.rewrite(data.toString("latin1")), "latin1");
       held += data;
       isHolding = held.startsWith("PUT") && held.endsWith("\r\n\r\n");
       if (!isHolding) client.write("HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\n\r\n");
@@ -170,7 +170,7 @@ async function holdingProxy() {
     listener.close();
     for (const client of clients) client.destroy();
   }
-  const proxy = { url: `http://127.0.0.1:${listener.address().port}`, method: undefined, release, close };
+  const proxy = { url: `http://127.0.0.1:${listener.address().port}`, method: undefined, rewrite: (text) => text, release, close };
   return proxy;
 }
 
@@ -232,6 +232,25 @@ test("histories: an object never reaches a later machine of its name", async () 
   const { epoch, pause } = await later.status();
   assert.deepEqual([epoch, pause], [later.info.epoch, false]);
   await later.delete();
+});
+
+test("histories: an object never reaches a machine that a restored fleet has under its name", async () => {
+  const proxy = await holdingProxy();
+  const behind = new Roost({ url: proxy.url });
+  const create = (client, ...names) => Promise.all(names.map((name) => client.create({ name, image: "probe" })));
+  await (await behind.create({ name: "own2", image: "probe" })).delete();
+  const [made, others] = [await create(behind, "own1", "own2"), await create(roost, "new1", "new2")];
+  const found = await Promise.all(made.map((it) => behind.machine(it.name)));
+  for (const it of made) await it.checkpoint();
+  // One name goes to a machine in the same epoch, and the other to an earlier life in a later epoch.
+  while ((await others[1].restore(await others[1].checkpoint())).epoch <= made[1].info.epoch);
+  proxy.rewrite = (text) => text.replace("/v1/machines/own", "/v1/machines/new");
+  for (const old of [...made, ...found]) {
+    for (const call of ["checkpoint", "status"]) await assert.rejects(old[call](), NotFound);
+    await old.delete();
+  }
+  for (const it of others) assert.equal((await it.status()).name, it.name);
+  for (const name of ["own1", "own2", "new1", "new2"]) await (await roost.machine(name)).delete();
 });
 
 test("histories: only a loss that the object did not ask for is thrown, and only once", async (t) => {

@@ -44,7 +44,10 @@ class AsyncRoost:
 
     async def machine(self, name: str) -> AsyncMachine:
         """The machine that has this name. This does not wake it."""
-        return AsyncMachine(self._hosts, await self.call("GET", f"/v1/machines/{quote(name, safe='')}"))
+        answer = await self._hosts.send("GET", f"/v1/machines/{quote(name, safe='')}")
+        machine = AsyncMachine(self._hosts, answer.json())
+        machine._history.recognize(answer)
+        return machine
 
     async def machines(self, labels: Mapping[str, str] | None = None) -> AsyncIterator[AsyncMachine]:
         """The machines that have all of `labels`, by name. The list may lag by a moment."""

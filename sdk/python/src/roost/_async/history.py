@@ -2,11 +2,13 @@
 
 Every call names the epoch that it is meant for. Epochs go on rising when a name is used again, so no call reaches a later
 machine of the name. When one is refused, the status tells whether the machine has moved, gone back or been replaced.
+A fleet that is restored from an export may give an epoch out again, so a call also names the life, once a status has shown it.
 """
 
 import secrets
 from asyncio import sleep
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import httpx2
@@ -24,6 +26,8 @@ class AsyncHistory:
     def __init__(self, hosts: AsyncHosts, status: types.Machine) -> None:
         self.hosts, self.name, self._path = hosts, status["name"], f"/v1/machines/{status['name']}"
         self._first_seen = self.epoch = status["epoch"]
+        self._life = 0
+        """Its `Roost-Life`, if that is known."""
         self._unbroken_since = 0
         """What was done in an earlier epoch than this may be lost."""
         self._used_since: int | None = None
@@ -50,9 +54,32 @@ class AsyncHistory:
     async def look(self) -> httpx2.Response:
         """The machine's status. This uses up no `WentBack`."""
         answer = await self.hosts.send("GET", self._path)
-        if int(answer.headers.get("roost-life", "0"), 16) & FIRST_EPOCH_MASK > self._first_seen:
-            raise NotFound(f"{self.name} has been deleted, and a later machine has its name", "not_found", 404)
+        if refusal := self.recognize(answer):
+            raise refusal
         return answer
+
+    def recognize(self, status: httpx2.Response) -> RoostError | None:
+        """Learns the life from a status, or gives the error for one that is another machine's."""
+        life, own = int(status.headers.get("roost-life", "0"), 16), self._life
+        first, own_first = life & FIRST_EPOCH_MASK, own & FIRST_EPOCH_MASK
+        is_behind = status.json()["epoch"] < self._first_seen
+        # The high bits are a mark of its birth, which a life may lack.
+        is_other = life and own and life != own and life != own_first and first != own
+        if is_other and first < own_first and is_behind:
+            return RoostError(f"the fleet shows an earlier machine as {self.name}", "unavailable", 503)
+        if is_other or first > self._first_seen:
+            return NotFound(f"{self.name} has gone, and another machine has its name", "not_found", 404)
+        if not is_behind:
+            self._life = max(own, life)
+        return None
+
+    async def _glance(self) -> None:
+        """One try for the status, which fails only if the machine has been replaced."""
+        refusal = None
+        with suppress(RoostError):
+            refusal = self.recognize(await self.hosts.send_once("GET", self._path))
+        if isinstance(refusal, NotFound):
+            raise refusal
 
     async def send(
         self,
@@ -73,6 +100,10 @@ class AsyncHistory:
         tries, lag = Tries(self.hosts.retry_s, method, is_repeatable), Patience(max(self.hosts.retry_s, 10))
         since, headers = since or self._used_since, dict(headers or {})
         is_upload = len(parts.get("content") or (parts.get("json") or {}).get("stdin") or "") > PIECE_BYTES // 2
+        if not self._life:
+            await self._glance()
+        if self._life:
+            headers["Roost-If-Life"] = f"{self._life:x}"
         while True:
             epoch, has_used = self.epoch, needs_past
             if needs_past and (self.has_broken(since) or not is_apart and self.has_broken(self._used_since)):
@@ -96,6 +127,9 @@ class AsyncHistory:
                     if not await self._catch_up(epoch):
                         await sleep(lag.pause_after(error))
                     continue
+                # A host takes an earlier machine of the name to be on its way out, but a restore may have brought it back.
+                if error.code == "unavailable" and self._life & FIRST_EPOCH_MASK > 1:
+                    await self._glance()
                 await sleep(tries.pause_after(error))
                 # A refusal that comes during an upload can be lost in the reset that follows it.
                 if is_upload and error.status is None:

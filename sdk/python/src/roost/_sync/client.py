@@ -46,7 +46,10 @@ class Roost:
 
     def machine(self, name: str) -> Machine:
         """The machine that has this name. This does not wake it."""
-        return Machine(self._hosts, self.call("GET", f"/v1/machines/{quote(name, safe='')}"))
+        answer = self._hosts.send("GET", f"/v1/machines/{quote(name, safe='')}")
+        machine = Machine(self._hosts, answer.json())
+        machine._history.recognize(answer)
+        return machine
 
     def machines(self, labels: Mapping[str, str] | None = None) -> Iterator[Machine]:
         """The machines that have all of `labels`, by name. The list may lag by a moment."""
