@@ -22,7 +22,10 @@ A leaving host handed over up to 64 machines at once, to hosts that were chosen 
 
 `a_rolling_restart_of_a_busy_fleet_leaves_no_request_unserved` and `a_rolling_restart_that_waits_for_the_fleet_to_settle_moves_few_machines_twice`.
 
+The simulator had a test that was expected to fail. After other fixes it showed the stall in none of its 16 seeds, nor in 16 more at a sixth more load, and on one build only
+among 64. Real hosts still stall, so that test is now of real processes.
+
 ## Known issue
 
 If the hosts' cores are 60% busy, a rolling restart can hold more than 1% of requests for over 2 s. Wait for `settled` between hosts.
-`known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s` shows it.
+`testing/blackbox/known-bugs/run P1861` shows it.

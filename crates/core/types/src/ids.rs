@@ -62,9 +62,7 @@ impl Life {
         match wanted.unmarked().0.cmp(&self.unmarked().0) {
             Ordering::Equal if wanted == self || !wanted.is_marked() || !self.is_marked() => Ok(()),
             Ordering::Less | Ordering::Equal => Err(Self::is_over()),
-            Ordering::Greater => {
-                Err(Code::Unavailable.because("an earlier machine of that name is being deleted"))
-            }
+            Ordering::Greater => Err(Self::is_to_come()),
         }
     }
 
@@ -73,6 +71,11 @@ impl Life {
     pub fn check_unborn(self, wanted: Option<Self>) -> Result<(), Error> {
         let is_anothers = wanted.is_some_and(|wanted| wanted.is_marked() && wanted != self);
         if is_anothers { Err(Self::is_over()) } else { self.check(wanted) }
+    }
+
+    /// The refusal of a caller who means a later machine of the name.
+    pub fn is_to_come() -> Error {
+        Code::Unavailable.because("an earlier machine of that name is being deleted")
     }
 
     /// The refusal of a caller who means an earlier machine of the name.

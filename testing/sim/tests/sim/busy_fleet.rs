@@ -75,14 +75,6 @@ fn a_rolling_restart_of_a_busy_fleet_leaves_no_request_unserved() {
     assert!(report.all_p99 < seconds(3));
 }
 
-/// P1861.
-#[test]
-#[should_panic(expected = "requests stalled")]
-fn known_bug_a_rolling_restart_of_a_busy_fleet_holds_few_requests_for_2_s() {
-    let p99 = |seed| Scenario::busy_linux(Fault::Roll, seconds(60)).run(seed).all_p99;
-    assert!((0..64).all(|seed| p99(seed) < seconds(2)), "requests stalled");
-}
-
 #[test]
 fn a_rolling_restart_that_waits_for_the_fleet_to_settle_moves_few_machines_twice() {
     let report = run(Fault::RollSettled, 100);

@@ -49,6 +49,7 @@ async fn no_call_that_names_a_life_reaches_a_later_machine_of_the_name() {
             assert_eq!(error_status(&answer), 404, "{}", call.path);
         }
     }
+    assert_eq!(refusal(client.call(&status.clone().header("roost-if-life", "fffff")).await), 404);
     assert_eq!(refusal(client.call(&status.clone().header("roost-if-life", "x")).await), 400);
     assert_eq!(client.machine("vole").await.unwrap().state, "asleep");
     let own = life().await;

@@ -254,7 +254,7 @@ pub struct IfEpoch(
     /// The call gets 409, and does nothing, unless this is the machine's epoch.
     #[param(nullable = false, format = "uint64", maximum = 18446744073709551615u64)]
     Option<u64>,
-    /// A status's `Roost-Life`. The call gets 404, and does nothing, if a later machine has the name.
+    /// A status's `Roost-Life`. The call gets 404, and does nothing, if another machine has the name.
     #[param(nullable = false, pattern = "^[0-9a-f]{1,16}$")]
     Option<String>,
 );

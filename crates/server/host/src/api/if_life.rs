@@ -27,14 +27,16 @@ fn gone() -> Error {
     Code::NotFound.because("the machine that Roost-If-Life names has been deleted")
 }
 
-/// Tells a caller who has named a life that is over that its machine is not found.
+/// Tells a caller who has named another life that its machine is not found. A token may be for a life that has
+/// yet to begin, but a status gives only one that has.
 pub async fn reword(call: Request, next: Next) -> Response {
     let names_life = call.headers().contains_key(IF_LIFE);
     let answer = next.run(call).await;
+    let is_of_life = |reason: &Reason| {
+        [Life::is_over(), Life::is_to_come()].iter().any(|it| it.message == reason.message)
+    };
     match answer.extensions().get::<Reason>() {
-        Some(reason) if names_life && reason.message == Life::is_over().message => {
-            error_response(&gone()).into_response()
-        }
+        Some(reason) if names_life && is_of_life(reason) => error_response(&gone()).into_response(),
         _ => answer,
     }
 }

@@ -67,7 +67,8 @@ impl<S: Send + Sync> FromRequestParts<S> for WithAttempt {
             Ok(Attempt { .. }) => Ok((HeaderName::from_static(ATTEMPT_HEADER), value.clone())),
             Err(error) => Err(bad(format!("Roost-Attempt: {error}"))),
         };
-        parts.headers.get("roost-attempt").into_iter().map(check).collect::<Reply<_>>().map(Self)
+        let given = parts.headers.get("roost-attempt").filter(|it| !it.is_empty());
+        given.into_iter().map(check).collect::<Reply<_>>().map(Self)
     }
 }
 
