@@ -16,7 +16,7 @@ and that of a sleep ignored the driver. A paused guest never owed a sync, and a 
 
 ## Fix
 
-`StoppedGuest::new` describes every capture, and notes in `has_cached_files` what the driver has said. Such memory is resumed before any call that could drop it,
+`StoppedGuest::new` describes every capture, and notes in `has_cached_files` what the driver has said. Such memory is resumed before a reboot, a restore or a delete that would drop it,
 whether its machine is asleep, paused or a new fork.
 An image that is made of such a machine with other sizes has its guest sync first, where it was refused. [The decision](../decisions/ending-a-run.md) has the costs.
 

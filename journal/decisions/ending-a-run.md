@@ -20,6 +20,9 @@ None of these was timed. They were judged by reading, and by the simulator.
 | A cache that is not empty after a second | Keep trying, or refuse the sleep | A job that init cannot freeze would keep its machine awake for ever, and hold up a move. |
 | | Mark it `is_unsynced`, like a hung guest | Built first, and dropped. See below. |
 | | A second, weaker mark, `has_cached_files` | Chosen. Only the calls that could drop memory pay. |
+| A flush, checkpoint or fork of a sleeper with that mark | Resume it to sync | Built first, and taken back: it [ran on](../bugs/L3040-save-wakes-a-sleeper.md). |
+| | Resume it, and put it to sleep again | Its programs would still run during a suspend, and could leave new cached files. Not built. |
+| | Save it as it sleeps | Chosen. The files [stay in its memory](../bugs/L3041-save-of-a-sleeper-leaves-files-in-memory.md). |
 | When a delete commits the volume | After the guest has been killed, as a reboot did | It could then neither be refused nor report a failure. |
 | | As the end of the last sync | Chosen. The deadlines, `force` and a kill's minute apply unchanged. |
 | | The same for a probe | Tried, and dropped. A probe flushes what it confirms, and one that had filled the bucket could no longer be deleted without force. |
@@ -33,5 +36,5 @@ The weaker mark is an ignorable field, and needs no format. A fork turns the str
 ## Costs
 
 - An unforced delete, reboot or restore of a Linux machine with a volume may wait for one commit, and so may a flush. While the volume cannot commit, they get 503.
-- More sleepers are resumed before a reboot or a flush, and with a volume before a checkpoint, a fork, a restore or a delete. An init from before format 7 cannot tell that its cache is empty, so that is all of its sleepers, until their next boot.
+- More sleepers are resumed before a reboot, and with a volume before a delete or a restore of another state. An init from before format 7 cannot tell that its cache is empty, so that is all of its sleepers, until their next boot.
 - A reboot whose guest crashes in its sync gets 502, and has to be repeated.

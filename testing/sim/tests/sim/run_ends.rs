@@ -48,17 +48,54 @@ async fn sleeper_with_a_cached_file(world: &World, pause: bool) -> (Name, String
 /// L3020.
 #[test]
 fn a_sleeper_with_cached_files_syncs_before_any_call_that_drops_its_memory() {
-    for (pause, which) in [false, true].into_iter().flat_map(|it| (0..5).map(move |n| (it, n))) {
+    for (pause, which) in [false, true].into_iter().flat_map(|it| (0..3).map(move |n| (it, n))) {
         scenario_times(2, like_linux(1), async |world| {
             let (machine, id) = sleeper_with_a_cached_file(world, pause).await;
             let syncs = world.oracle().counted("syncs");
-            let fork = Ask::Fork { child: name("child"), checkpoint: None };
-            if let Some(ask) = [Ask::Delete, Ask::Reboot, Ask::Restore(id), fork].get(which) {
-                world.call(ask.clone().of(&machine)).await.expect("all is well");
-            } else {
-                world.call(Ask::Flush.of(&machine)).await.expect("all is well");
-            }
+            let ask = [Ask::Delete, Ask::Reboot, Ask::Restore(id)][which].clone();
+            world.call(ask.of(&machine)).await.expect("all is well");
             assert!(world.oracle().counted("syncs") > syncs, "call {which} made no sync");
+        });
+    }
+}
+
+/// L3040.
+#[test]
+fn a_sleeper_with_a_volume_and_cached_files_sleeps_through_saves_and_a_restore_of_one() {
+    for (pause, suspends) in [(false, false), (true, false), (true, true)] {
+        scenario_times(2, like_linux(1), async |world| {
+            let (machine, _) = sleeper_with_a_cached_file(world, pause).await;
+            if suspends {
+                world.call(Ask::Suspend.of(&machine)).await.expect("all is well");
+            }
+            let before = status(&world.hosts()[0], &machine).await.state;
+            let syncs = world.oracle().counted("syncs");
+            let fork = Ask::Fork { child: name("child"), checkpoint: None };
+            let mut id = None;
+            for ask in [Ask::Flush, fork, Ask::Checkpoint] {
+                id = world.call(ask.clone().of(&machine)).await.expect("all is well").checkpoint;
+                let state = status(&world.hosts()[0], &machine).await.state;
+                assert_eq!(state, before, "{ask:?} has woken it");
+            }
+            let restore = Ask::Restore(id.expect("it has made one"));
+            world.call(restore.of(&machine)).await.expect("all is well");
+            assert_eq!(world.oracle().counted("syncs"), syncs, "its guest has run");
+            assert!(owes_a_sync(world, &machine));
+        });
+    }
+}
+
+/// L3041.
+#[test]
+#[should_panic(expected = "the files are only in memory")]
+fn known_bug_a_flush_or_a_fork_of_a_sleeper_puts_its_cached_files_on_its_volume() {
+    let fork = Ask::Fork { child: name("child"), checkpoint: None };
+    for ask in [Ask::Flush, fork] {
+        scenario_times(2, like_linux(1), async |world| {
+            let (machine, _) = sleeper_with_a_cached_file(world, false).await;
+            let syncs = world.oracle().counted("syncs");
+            world.call(ask.clone().of(&machine)).await.expect("all is well");
+            assert!(world.oracle().counted("syncs") > syncs, "the files are only in memory");
         });
     }
 }

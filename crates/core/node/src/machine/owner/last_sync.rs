@@ -5,7 +5,7 @@
 //! [`Force`]. The sync has ended once the volume has committed all that it has taken.
 //!
 //! A guest that was saved with files in its cache *owes* a sync, since its memory holds their only
-//! copy. So it is resumed before any command that could drop them. If a request may have written them, it is
+//! copy. So it is resumed before any of these that would drop them. If a request may have written them, it is
 //! resumed before every save too.
 
 use roost_fence::record::Resume;
@@ -18,6 +18,7 @@ use super::sync_progress::max_pages_of_a_sync;
 use super::{Guest, Owner, machine_of};
 use crate::calls::{Command, Force, RouteError};
 use crate::kill_clock::Look;
+use crate::machine::log_writer::checkpoint;
 use crate::machine::message::{Envelope, unsynced};
 use crate::machine::phase::{End, EndStep, Phase, WakeFor};
 use crate::machine::sealed::is_sealed;
@@ -51,6 +52,20 @@ impl Owner<'_> {
         self.owing_memory().is_some()
     }
 
+    /// Whether `end` restores the very state that the machine sleeps in. That drops no cached file, and a sync
+    /// would take the volume past the checkpoint's memory.
+    fn restores_owing_memory(&self, end: &End) -> bool {
+        let (End::Restore(id), Some(resume)) = (end, self.owing_memory()) else { return false };
+        // Until its sleep is durable, the record has an earlier state.
+        if !self.context.status.commits.is_empty() {
+            return false;
+        }
+        let record = self.record();
+        let machine = machine_of(&record);
+        machine.saved.resume.as_ref() == Some(resume)
+            && checkpoint(machine, id).is_ok_and(|it| it.snapshot == machine.saved.usable())
+    }
+
     /// Wakes the machine, unless the claim of its volume shows that it would only boot.
     async fn wake_if_owing(&mut self, why: WakeFor) -> Result<(), RouteError> {
         self.check_may_wake()?;
@@ -61,25 +76,19 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Resumes a guest that owes a sync, if `command` is a save for which a running one would sync.
+    /// Resumes a guest that was saved unsynced, if `command` is a save for which a running one would sync.
+    /// Cached files alone are no reason: the save keeps them with the memory, and a guest that is woken runs on.
     pub(super) async fn wake_to_sync(
         &mut self,
         command: &Command,
         envelope: &Envelope,
     ) -> Result<(), RouteError> {
-        let Some(resume) = self.owing_memory() else { return Ok(()) };
         let syncs = match command {
             Command::Suspend => envelope.preconditions.call.is_some(),
             Command::Checkpoint { id } => !self.keeps_checkpoint(id),
             command => command.is_save(),
         };
-        // Memory goes with one state of a volume, so a checkpoint or a fork of that machine may have to boot.
-        let needs_disks = match command {
-            Command::Suspend | Command::Pause => false,
-            Command::Flush => true,
-            _ => self.settings().volume.is_some(),
-        };
-        if !(syncs && (needs_disks || resume.is_unsynced)) {
+        if !(syncs && self.owing_memory().is_some_and(|it| it.is_unsynced)) {
             return Ok(());
         }
         self.validate(command, envelope)?;
@@ -102,7 +111,7 @@ impl Owner<'_> {
         force: Force,
         by: Instant,
     ) -> Result<RunEnd, RouteError> {
-        let synced = match self.needs_last_sync(end, force) {
+        let synced = match self.needs_last_sync(end, force) && !self.restores_owing_memory(end) {
             true => self.sync_with_gate_closed(end, by, force).await,
             false => Ok(RunEnd::Saved),
         };
