@@ -22,5 +22,5 @@ A call holds the secret while it sets its rules. It writes the domains if it has
 
 ## Cost
 
-One more write at a secret's first use. Other calls that name it wait for that one, and get 503 for up to 15 s if its host is lost. If the domains cannot be written,
+One more write at a secret's first use. Calls that name it for other domains wait for that one, and get 503 for up to 15 s if its host is lost. If the domains cannot be written,
 the call gets 502, and the secret goes nowhere until it is repeated.

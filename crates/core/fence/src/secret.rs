@@ -40,7 +40,7 @@ pub struct Secret<M = Pairs> {
     /// sent nowhere even if an earlier build drops this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub giver: Option<String>,
-    /// The call that is setting its first rules. Others wait to see whether that is refused.
+    /// Its first rules are being set. Calls for other domains wait to see whether those are refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold: Option<Hold>,
     /// If it has this, a rule must give it, and the name is not enough.
@@ -53,11 +53,14 @@ pub struct Secret<M = Pairs> {
     pub updated_unix_ms: u64,
 }
 
-/// One call's turn to give a secret its first domains.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The turn of the calls that would give a secret the same first domains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
-    /// Tells it from other calls.
-    pub call: u64,
+    /// The call that may end it. There is none once several rely on it.
+    pub call: Option<u64>,
+    /// Those domains, in order.
+    #[serde(default)]
+    pub domains: Vec<Domain>,
     /// When it counts as ended, if its host has not said so by then.
     pub until_unix_ms: u64,
 }

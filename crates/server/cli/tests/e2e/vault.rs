@@ -210,6 +210,28 @@ async fn of_first_rules_that_race_only_those_for_one_domain_are_set() {
     }
 }
 
+/// P3201.
+#[tokio::test]
+async fn first_rules_for_the_same_domains_do_not_wait_for_each_other() {
+    let lab = Lab::start(1).await;
+    let client = lab.client(0);
+    client.call(&create("key", "telltale")).await.unwrap();
+    let new = |name: &str, domain: &str| {
+        let egress = json!({"headers": {domain: {"X-Key": "${secret.key}"}}});
+        post("/v1/machines").json(&json!({"name": name, "outbound": true, "egress": egress}))
+    };
+    let (stuck, first) =
+        (lab.tap.hold_next_write("machines/vole/", Stage::Request), new("vole", "a.test"));
+    let meanwhile = async {
+        stuck.caught_one().await;
+        client.call(&new("pup", "a.test")).await.unwrap();
+        stuck.release().await;
+    };
+    tokio::join!(client.call(&first), meanwhile).0.unwrap();
+    assert_eq!(domains_of(&client, "key").await, json!(["a.test"]));
+    assert_eq!(refusal(client.call(&new("kit", "b.test")).await), 422);
+}
+
 /// Makes a secret of `acme` whose record is as 4f9b157d writes one without domains, and gives another token.
 async fn with_an_earlier_secret(lab: &Lab) -> Client {
     let keeper = project(&lab.client(0), "acme", json!({})).await;

@@ -67,6 +67,15 @@ impl Cache {
         self.read(key.into(), Some(rule)).await
     }
 
+    /// Has the secret at `key` read again at its next use.
+    pub fn forget(&self, key: &str) {
+        self.entries.lock().remove(key);
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
     async fn read(&self, key: String, rule: Option<blake3::Hash>) -> Result<Option<Arc<Secret>>> {
         let (read_at, changes) = (Instant::now(), self.node.secret_changes(hash_of(&key)));
         let reading = timeout(REQUEST_DEADLINE / 2, self.fence.read_secret(&key, Class::Waiting));

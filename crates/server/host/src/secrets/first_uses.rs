@@ -1,10 +1,12 @@
 //! Giving a secret that awaits its domains those of the first call whose rules name it.
 //!
 //! A refused call must leave the secret as it was, and of two calls for different domains only one may set its
-//! rules. So a call holds the secret, sets its rules, and then binds the secret or lets it go. Others wait
-//! meanwhile, and no host sends the secret anywhere.
+//! rules. So a call holds the secret, sets its rules, and then binds the secret or lets it go. Calls for the same
+//! domains share the hold. Other calls and guests' requests wait meanwhile, and no host sends the secret anywhere.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -12,7 +14,7 @@ use roost_fence::secret::{Hold, Secret};
 use roost_node::Node;
 use roost_types::egress::Domain;
 use roost_types::tuning::{REQUEST_DEADLINE, RETRY_INTERVAL};
-use roost_types::{Code, Error, Result};
+use roost_types::{Code, Encrypted, Error, Result};
 use tokio::time::{Instant, sleep};
 
 use super::Vault;
@@ -45,6 +47,12 @@ fn checked(node: &Node, last: Option<Secret>, domains: &BTreeSet<Domain>) -> Res
     Ok(secret)
 }
 
+/// Whether some call may be about to give `secret` its first domains.
+fn is_held(node: &Node, secret: &Secret) -> bool {
+    let is_live = |hold: &Hold| node.unix_time_ms() < hold.until_unix_ms;
+    secret.giver.is_some() && secret.hold.as_ref().is_some_and(is_live)
+}
+
 impl Vault {
     /// Holds all that are `wanted`, or none. Every call takes them in one order, so no two wait for each other.
     pub(super) async fn hold_all(
@@ -55,7 +63,7 @@ impl Vault {
     ) -> Result<()> {
         for (key, domains) in wanted {
             uses.held.lock().insert(key.clone(), domains.clone());
-            if let Err(error) = self.hold(node, uses.call, &key, &domains).await {
+            if let Err(error) = self.hold(node, uses, &key, &domains).await {
                 self.let_go(node, uses).await;
                 // A hold that lands late only expires, which no client takes for an effect.
                 let code =
@@ -66,44 +74,76 @@ impl Vault {
         Ok(())
     }
 
+    /// Takes or joins the hold on the secret at `key`, unless that turns out to be bound.
     async fn hold(
         &self,
         node: &Node,
-        call: u64,
+        uses: &FirstUses,
         key: &str,
-        domains: &BTreeSet<Domain>,
+        wanted: &BTreeSet<Domain>,
     ) -> Result<()> {
-        let is_anothers = |secret: &Secret| {
-            let is_live = |it: Hold| it.call != call && node.unix_time_ms() < it.until_unix_ms;
-            secret.giver.is_some() && secret.hold.is_some_and(is_live)
-        };
+        let (call, domains) = (Some(uses.call), Vec::from_iter(wanted.iter().cloned()));
+        let from_now = |time: Duration| node.unix_time_ms() + time.as_millis() as u64;
         let take = |last| {
-            let mut secret = checked(node, last, domains)?;
-            if secret.giver.is_some() && !is_anothers(&secret) {
-                let until_unix_ms = node.unix_time_ms() + SECRET_HOLD_LASTS.as_millis() as u64;
-                secret.hold = Some(Hold { call, until_unix_ms });
+            let mut secret = checked(node, last, wanted)?;
+            let until_unix_ms = from_now(SECRET_HOLD_LASTS);
+            if !is_held(node, &secret) && secret.giver.is_some() {
+                secret.hold = Some(Hold { call, domains: domains.clone(), until_unix_ms });
+            } else if let Some(hold) = &mut secret.hold
+                && secret.giver.is_some()
+                && hold.domains == domains
+                && hold.call != call
+            {
+                // All who join make the same change, so only the first has to write.
+                hold.call = None;
+                if hold.until_unix_ms < from_now(REQUEST_DEADLINE) {
+                    hold.until_unix_ms = until_unix_ms;
+                }
             }
             Ok(Some(secret))
         };
-        let must_wait =
-            |it: Secret| it.giver.is_some() && it.hold.is_none_or(|hold| hold.call != call);
         let began = Instant::now();
-        while self.change(node, key, take).await?.is_some_and(must_wait) {
-            if began.elapsed() >= REQUEST_DEADLINE / 2 {
+        loop {
+            let secret = self.change(node, key, take).await?;
+            // What this host read to check the rules does not show the hold.
+            self.cache.forget(key);
+            let Some(secret) = secret.filter(|it| it.giver.is_some()) else {
+                uses.held.lock().remove(key);
+                return Ok(());
+            };
+            if secret.hold.is_some_and(|it| it.domains == domains) {
+                return Ok(());
+            } else if began.elapsed() >= REQUEST_DEADLINE / 2 {
                 let why = "another call is giving a secret in these rules its first domains";
                 return Err(Code::Unavailable.because(why));
             }
             sleep(RETRY_INTERVAL).await;
         }
-        Ok(())
     }
 
-    /// A hold that this fails to end expires.
+    /// The secret at `key` for a request under `rule`, which takes effect before its call binds the secret.
+    pub(super) async fn once_bound(
+        &self,
+        key: &str,
+        rule: &Encrypted,
+    ) -> Result<Option<Arc<Secret>>> {
+        let began = Instant::now();
+        loop {
+            let secret = self.cache.get(key, rule).await?;
+            let must_wait = secret.as_ref().is_some_and(|it| is_held(self.cache.node(), it));
+            if !must_wait || began.elapsed() >= SECRET_HOLD_LASTS {
+                return Ok(secret);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// A hold that is shared, or that this fails to end, expires.
     async fn let_go(&self, node: &Node, uses: &FirstUses) {
         let held = std::mem::take(&mut *uses.held.lock());
         let end = |last: Option<Secret>| {
             let mut secret = last.ok_or_else(|| Code::NotFound.because("it has been deleted"))?;
-            secret.hold.take_if(|it| it.call == uses.call);
+            secret.hold.take_if(|it| it.call == Some(uses.call));
             Ok(Some(secret))
         };
         join_all(Vec::from_iter(held.keys().map(|key| self.change(node, key, end)))).await;

@@ -35,6 +35,15 @@ const FRAMING: [&str; 8] = [
     "upgrade",
 ];
 
+/// Why a header is filled in.
+#[derive(Clone, Copy)]
+enum Use {
+    /// To check a rule that a call sets.
+    Trial,
+    /// To send it for a guest.
+    Request,
+}
+
 fn purpose(domain: &Domain, name: &str) -> String {
     format!("the header {name} of {domain}")
 }
@@ -101,7 +110,8 @@ impl Vault {
                     found.lock().entry(key.into()).or_default().insert(domain.clone());
                     Ok(())
                 };
-                trials.push(async move { self.fill(project, value, &rule, admit).await });
+                trials
+                    .push(async move { self.fill(project, value, &rule, Use::Trial, admit).await });
             }
         }
         try_join_all(trials).await?;
@@ -133,6 +143,7 @@ impl Vault {
         project: Option<&Name>,
         value: &str,
         rule: &Encrypted,
+        used_for: Use,
         admit: impl Fn(&str, &Secret) -> Result<()>,
     ) -> Result<String> {
         let (mut filled, refuse) = (String::new(), |why: String| Code::Unprocessable.because(why));
@@ -150,7 +161,11 @@ impl Vault {
                     "there is no secret {name}: create it, or take it out of the machine's headers"
                 ))
             };
-            let secret = self.cache.get(&key, rule).await?.ok_or_else(missing)?;
+            let secret = match used_for {
+                Use::Trial => self.cache.get(&key, rule).await?,
+                Use::Request => self.once_bound(&key, rule).await?,
+            };
+            let secret = secret.ok_or_else(missing)?;
             if secret.handle.as_deref() != handle {
                 return Err(refuse(format!(
                     "the secret {name} has another placeholder: use the one that E2B's API shows"
@@ -194,7 +209,8 @@ impl Secrets for Vault {
                 request.remove(name);
                 continue;
             }
-            let filling = self.fill(project, &value, rule, |_, secret| check_domain(secret, host));
+            let admit = |_: &str, secret: &Secret| check_domain(secret, host);
+            let filling = self.fill(project, &value, rule, Use::Request, admit);
             let mut value = HeaderValue::try_from(filling.await?).map_err(bad)?;
             // This keeps it out of HTTP/2's table, where the guest's guesses would be compressed against it.
             value.set_sensitive(true);

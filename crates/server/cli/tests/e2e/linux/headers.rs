@@ -312,3 +312,34 @@ async fn a_sandboxs_environment_is_encrypted_and_a_fleet_without_its_key_loses_o
     }
     assert_eq!(other.sh(name, "echo $KEY").await, "telltale");
 }
+
+/// W3200.
+#[tokio::test]
+async fn a_guests_request_waits_for_the_domains_of_a_secret_that_its_rules_already_name() {
+    if !is_inside_namespaces().await {
+        return;
+    }
+    let internet = Internet::start().await;
+    let lab = internet.fleet(1).await;
+    lab.create_linux("vole", "--outbound").await;
+    lab.sh("vole", "curl -sSk https://good.test").await;
+    let (client, rules) = (lab.client(0), set_headers("vole"));
+    client.call(&create("key", "telltale")).await.unwrap();
+    let holding = lab.tap.hold_next_write("secrets/", Stage::Answer);
+    let request = async {
+        holding.caught_one().await;
+        let binding = lab.tap.hold_next_write("secrets/", Stage::Request);
+        holding.release().await;
+        binding.caught_one().await;
+        let release = async {
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            assert!(!internet.heard().contains("/early"));
+            binding.release().await;
+        };
+        tokio::join!(lab.sh("vole", "curl -sS https://api.test/early"), release).0
+    };
+    let (updated, printed) = tokio::join!(client.call(&rules), request);
+    updated.unwrap();
+    assert_eq!(printed, "ok");
+    assert_eq!(requests(&internet).last().unwrap(), "/early Bearer telltale");
+}
