@@ -1,4 +1,4 @@
-# P3201. Creates that shared a new secret failed on a slow bucket
+# P3201. Creates that shared a new secret waited for each other
 
 **State:** fixed
 
@@ -23,3 +23,8 @@ A hold names its domains, and a call for the same ones joins it. No call may end
 ## Cost
 
 If all the calls that share a hold are refused, a call for other domains gets 503 until 15 s after the last of them at most. A list of the calls would avoid that, but each would have to write, one after another.
+
+## What this does not fix
+
+The hold and the binding still take bucket calls that `a353ee4d` did not make, so the slowest of those ten creates can reach its deadline while it binds. It then gets 502, though its machine is made.
+That befell one to four creates in 7 of 13 runs. With `a353ee4d`, one create got 502 in 1 of 10 runs.
