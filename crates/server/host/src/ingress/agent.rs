@@ -90,9 +90,10 @@ pub(super) fn path_of(request: &RequestHead) -> &str {
     str::from_utf8(target).unwrap_or_default()
 }
 
-/// Whether a request is one with which its client could run any command, or end those that run.
+/// Whether a request is one with which its client could run any command. E2B's SDKs send only the traffic
+/// token with their calls on contexts, so those cannot count.
 pub fn runs_commands(port: Option<u16>, request: &Parts) -> bool {
-    port == PORT || port == interpreter::PORT && interpreter::has_path(request.uri.path())
+    port == PORT || port == interpreter::PORT && request.uri.path() == "/execute"
 }
 
 /// Whether a request begins, joins or signals a command, or touches a file. Input and polls are too many.

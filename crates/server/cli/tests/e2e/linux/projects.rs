@@ -133,9 +133,6 @@ async fn a_sandboxs_tokens_and_signed_urls_do_no_more_and_last_no_longer_than_th
     let traffic = operator.with_token(third["trafficAccessToken"].as_str().unwrap());
     assert_eq!(traffic.send(&read).await.unwrap().status, 401);
     assert_eq!(refusal(traffic.delete(sandbox).await), 401);
-    let restart =
-        Request::machine(&format!("49999-{sandbox}"), Method::POST, "/contexts/a/restart");
-    assert_eq!(traffic.send(&restart).await.unwrap().status, 401);
 }
 
 #[tokio::test]
