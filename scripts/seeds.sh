@@ -3,11 +3,11 @@
 
 FAILED_SEEDS=$PWD/testing/failed-seeds.txt
 
-# A hash of the tracked files that are under test. So two runs on the same code draw the same, and each change
+# A hash of the tracked files that the gate runs. So two runs on the same code draw the same, and each change
 # to the code draws anew.
 seed_of_code() {
     local file hash
-    hash=$(git ls-files -z -- . ':!journal' ':!docs' ':!*.md' ":!${FAILED_SEEDS#"$PWD/"}" |
+    hash=$(git ls-files -z -- . ':!journal' ':!docs' ':!*.md' ':!*/known-bugs/timed/*' ":!${FAILED_SEEDS#"$PWD/"}" |
         while read -rd '' file; do [[ ! -f $file ]] || printf '%s\0' "$file"; done |
         xargs -0 sha256sum | sha256sum) || fail "the seeds come from the files that git tracks; without git, set SEED"
     echo $((16#${hash:0:12}))

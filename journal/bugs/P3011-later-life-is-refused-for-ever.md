@@ -14,7 +14,8 @@ An owner checks that header as it does a token, and a token may be for a machine
 
 ## Fix
 
-The host that reads the header answers 404. A client has a life only from a status, so the machine before it had stopped answering by then. An empty `Roost-Attempt` counts as none.
+The host that reads the header answers 404. A client has a life only from a status, so the machine before it had stopped answering by then. An owner that is not being deleted refuses at once: at first each such call was tried again for 9 s, and the stage never ended.
+An empty `Roost-Attempt` counts as none.
 
 ## Tests
 

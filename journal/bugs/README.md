@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
+There are 878: 811 fixed, 1 partly fixed, 52 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -149,12 +149,16 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | L3004 | [`roost rm` deleted a machine of another folder's `roost dev`](L3004-rm-goes-to-another-folders-fleet.md) | fixed |  |
 | L3005 | [A move went to a host that could not resume the memory, and said 200](L3005-move-off-a-full-host-loses-memory.md) | fixed |  |
 | L3008 | [A debugger that died while it stepped through init made the guest's kernel panic](L3008-dead-debugger-kills-init.md) | fixed |  |
+| L3009 | [A host that loses a slow bucket and one peer loses its guests' memory](L3009-slow-bucket-and-two-cuts-end-a-lease.md) | open |  |
 | L3020 | [An unforced delete or reboot of a sleeping machine dropped files that had been closed](L3020-sleeper-drops-its-cached-files.md) | fixed |  |
 | L3021 | [An unforced delete dropped what the guest had synced to its volume's device](L3021-delete-drops-synced-volume-writes.md) | fixed |  |
 | L3023 | [A flush was answered before the volume had the writes that sent no flush](L3023-flush-answers-before-its-volume.md) | fixed |  |
+| L3040 | [A save woke a sleeper with cached files, and cost its checkpoint its memory](L3040-save-wakes-a-sleeper.md) | fixed |  |
+| L3041 | [A save of a sleeper leaves its cached files in its memory](L3041-save-of-a-sleeper-leaves-files-in-memory.md) | open |  |
 | L3060 | [An outage that ended for one host first cost other hosts their leases](L3060-outage-that-ends-for-one-host-first.md) | fixed |  |
 | L3061 | [A host that reached only its own zone lost its lease](L3061-host-that-reaches-only-its-own-zone.md) | fixed |  |
 | L3066 | [A look-up that the rules refused kept a superseded guest from coming back](L3066-refused-look-up-counts-as-seen.md) | fixed |  |
+| L3080 | [A quiet machine's flush waited for its neighbours' slow steps, and lost its memory](L3080-tiny-flush-waits-for-slow-steps.md) | fixed |  |
 | L3100 | [A call that was refused for its epoch cost a stopped host its guest](L3100-refused-call-takes-a-stopped-hosts-guest.md) | fixed |  |
 | L3101 | [A repeated checkpoint, which saves nothing, cost a stopped host its guest](L3101-repeated-checkpoint-takes-a-stopped-hosts-guest.md) | fixed |  |
 | L3140 | [A refused delete of `/volume` had erased the volume](L3140-refused-delete-erases-a-volume.md) | fixed |  |
@@ -165,6 +169,7 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | L3180 | [An export paired a machine with a later state of its volume](L3180-export-pairs-a-machine-with-a-later-volume.md) | fixed |  |
 | L3183 | [A fork that was refused for a quota took a stopped host's machine](L3183-fork-refused-for-a-quota-takes-a-machine.md) | fixed |  |
 | L3192 | [One damaged pack kept a backup's projects from being restored](L3192-one-damaged-pack-blocks-a-restore.md) | fixed |  |
+| L3250 | [An exit with a deadline dropped the events that awaited a webhook](L3250-timed-exit-drops-events.md) | fixed |  |
 | L3280 | [A slow reader loses part of a command's output in a restart of a host](L3280-restart-drops-a-slow-readers-output.md) | open |  |
 | L3281 | [A move drops the output of a command whose reader pauses for over 30 s](L3281-move-drops-a-paused-readers-output.md) | open |  |
 | L3282 | [A long outage of the bucket drops part of a command's output](L3282-outage-drops-a-commands-output.md) | open |  |
@@ -259,8 +264,8 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | S3103 | [Root in a guest could fill its host's memory and its log](S3103-agent-fills-its-hosts-memory-and-log.md) | fixed |  |
 | S3104 | [A made-up token was written to the audit log as another project's](S3104-made-up-token-is-audited-as-a-projects.md) | fixed |  |
 | S3105 | [Another project's token shut a public machine's owner out](S3105-foreign-token-takes-the-owners-lane.md) | fixed |  |
-| S3106 | [A traffic token could restart or delete the code interpreter's contexts](S3106-traffic-token-reaches-the-interpreters-contexts.md) | fixed |  |
 | S3150 | [An image told every project of its maker's commands](S3150-image-lists-its-makers-commands.md) | fixed |  |
+| S3220 | [A commit that waited copied a later machine of the name](S3220-commit-copies-a-later-machine.md) | fixed |  |
 | S3293 | [A host behind a translated address, as on EC2, starts without TLS](S3293-private-address-needs-no-tls.md) | open |  |
 | S3294 | [By default, anybody can read `/metrics`](S3294-anybody-reads-the-metrics.md) | open |  |
 | S3297 | [Forks repeat the random bytes of a running program's own generator, such as OpenSSL's](S3297-forks-repeat-random-bytes.md) | open |  |
@@ -525,6 +530,10 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | W3149 | [A new machine answered a keyed command with a deleted one's output](W3149-keys-outlive-their-machine.md) | fixed |  |
 | W3151 | [A wait that was cancelled dropped output, and stalled its command](W3151-cancelled-wait-drops-output.md) | fixed |  |
 | W3153 | [A delete of a listed name that is not UTF-8 claimed success](W3153-delete-misses-a-name-that-is-not-utf8.md) | fixed |  |
+| W3160 | [An SDK's process took another command after a reboot](W3160-process-takes-another-command.md) | fixed |  |
+| W3161 | [A process used up its machine's `WentBack`](W3161-process-uses-up-went-back.md) | fixed |  |
+| W3170 | [After a restore, an SDK's object deleted another machine of its name](W3170-object-deletes-another-machine-after-a-restore.md) | fixed |  |
+| W3171 | [An SDK's object that is first used after a restore may take another machine](W3171-unused-object-takes-another-machine.md) | open |  |
 | W3181 | [An import took another fleet's project for this fleet's](W3181-import-takes-another-fleets-project-for-its-own.md) | fixed |  |
 | W3182 | [A restored machine said that nothing was lost](W3182-restored-machine-says-nothing-was-lost.md) | fixed |  |
 | W3184 | [A refused fork used up the warning of a crash](W3184-refused-fork-uses-up-a-warning.md) | fixed |  |
@@ -536,6 +545,17 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | W3190 | [The machines of a second import ran their schedules with no call](W3190-second-import-wakes-by-itself.md) | fixed |  |
 | W3191 | [An export dropped a token with no word](W3191-export-drops-a-token-unsaid.md) | fixed |  |
 | W3193 | [Two different creates could be taken for repeats](W3193-two-creates-hash-alike.md) | fixed |  |
+| W3200 | [The first use of a secret failed a running guest's requests](W3200-first-use-of-a-secret-fails-a-guests-requests.md) | fixed |  |
+| W3221 | [An image lacked files if the cache was deleted as it was unpacked](W3221-image-lacks-files-after-the-cache-is-deleted.md) | fixed |  |
+| W3222 | [A second pull had what the first one's boot wrote](W3222-second-pull-has-the-first-ones-boot.md) | fixed |  |
+| W3223 | [fsck passed the lost pin of a deleted image](W3223-fsck-passes-a-deleted-images-lost-pin.md) | fixed |  |
+| W3224 | [An earlier build replaced an image that was made without a host](W3224-earlier-build-replaces-a-direct-image.md) | fixed |  |
+| W3225 | [A build that was said to have failed went on, and moved its name](W3225-build-said-to-have-failed-goes-on.md) | fixed |  |
+| W3251 | [A slow copy was told that its machine had gone back, after many others had passed it](W3251-many-copies-fail-a-slow-one.md) | fixed |  |
+| W3253 | [The command of an MCP client that left during an outage was never killed](W3253-mcp-command-outlives-its-client.md) | fixed |  |
+| W3254 | [An MCP cancel got 202 and was lost](W3254-mcp-cancel-is-accepted-and-lost.md) | fixed |  |
+| W3256 | [`roost exec` undid a suspend while it was sending input](W3256-flowing-input-undoes-a-suspend.md) | fixed |  |
+| W3257 | [A restart of the one host that held the format back raised it for good](W3257-restart-raises-the-format.md) | fixed |  |
 | W3286 | [A suspended command is killed as timed out if its reader pauses](W3286-suspended-command-is-timed-out.md) | open |  |
 | W3287 | [A command that timed out after a move is later said not to have](W3287-timed-out-command-is-said-not-to-be.md) | open |  |
 | W3288 | [A script's `exit` under `set -e` gives 1 in an account that has Debian's `.bash_logout`](W3288-logout-file-replaces-an-exit-code.md) | open |  |
@@ -624,6 +644,7 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | H1780 | [A machine whose reboot a full bucket refuses cannot be deleted](H1780-delete-waits-behind-a-refused-reboot.md) | fixed |  |
 | H3000 | [A healthy guest hung for ever at a sync, or when its service was set](H3000-realtime-thread-spins-in-a-channel.md) | fixed |  |
 | H3003 | [Paused guests took every descriptor, and no machine woke any more](H3003-paused-guests-take-every-descriptor.md) | fixed |  |
+| H3252 | [A tunnel hung if its user sent something after its host had lost power](H3252-tunnel-hangs-after-its-host-has-vanished.md) | fixed |  |
 
 ## Other broken promises
 
@@ -858,15 +879,26 @@ There are 846: 785 fixed, 1 partly fixed, 46 open, 2 assumed, 12 limit.
 | P2222 | [One command left an audit line for each half MiB of its output](P2222-output-fills-the-audit-log.md) | fixed |  |
 | P2240 | [A scan of the index looked up the deletes that its own host was collecting](P2240-scan-looks-up-what-its-host-is-collecting.md) | fixed |  |
 | P2241 | [On a busy computer, a build with the largest disk ran out of time to boot](P2241-build-has-no-time-to-grow-its-disk.md) | fixed |  |
+| P3010 | [During an upgrade, a command that enters a full host waits 24 s for a failover](P3010-full-host-delays-a-failover-in-an-upgrade.md) | open |  |
+| P3011 | [A call that named a life which its machine's name had not reached got 503 for ever](P3011-later-life-is-refused-for-ever.md) | fixed |  |
 | P3027 | [Changes whose callers had given up kept a moving machine unserved for a minute](P3027-queued-changes-hold-up-a-move.md) | fixed |  |
 | P3062 | [A host that could send and not receive kept its machines for 37 s](P3062-deaf-host-keeps-its-machines.md) | fixed |  |
 | P3063 | [A starved host took itself to be alone, and lost its lease](P3063-starved-host-takes-itself-to-be-alone.md) | fixed |  |
 | P3067 | [A host whose lease had ended could not take another through a peer](P3067-ended-lease-is-not-replaced-through-a-peer.md) | fixed |  |
 | P3068 | [A call that a relay declined failed, though the bucket was only throttled](P3068-declined-call-fails-though-the-bucket-answers.md) | fixed |  |
+| P3069 | [A host failed its health check just as it recovered together with its peers](P3069-host-turns-unhealthy-as-it-recovers.md) | fixed |  |
 | P3108 | [The packaged unit did not lift the journal's limit on lines](P3108-unit-leaves-the-journals-limit.md) | fixed |  |
 | P3109 | [Calls were charged by a guess, twice, or by token alone](P3109-calls-are-charged-by-guess-and-by-token.md) | fixed |  |
 | P3148 | [After a restore, a process raised `WentBack` at every call](P3148-process-raises-went-back-for-ever.md) | fixed |  |
 | P3152 | [The SDKs took a slow upload for a silent host, and stayed with a silent one](P3152-sdk-takes-slowness-for-silence.md) | fixed |  |
+| P3162 | [TypeScript's upload waited for a frozen host behind a load balancer](P3162-upload-waits-for-a-frozen-host.md) | fixed |  |
+| P3201 | [Creates that shared a new secret waited for each other](P3201-creates-that-share-a-new-secret-wait-for-each-other.md) | fixed |  |
+| P3202 | [On a slow bucket, creates that are the first to use a secret can get 502](P3202-first-use-of-a-secret-outlasts-a-create.md) | open |  |
+| P3226 | [Images passed the quota of storage](P3226-images-pass-the-storage-quota.md) | fixed |  |
+| P3227 | [A commit failed in an outage of the bucket](P3227-commit-fails-in-an-outage.md) | fixed |  |
+| P3228 | [An outage during a build's boot failed the build](P3228-outage-fails-a-builds-boot.md) | fixed |  |
+| P3255 | [Refused events held up those of other machines](P3255-refused-events-hold-up-others.md) | fixed |  |
+| P3258 | [An endless answer blocks every move that the operator asks for](P3258-stream-blocks-every-move.md) | open |  |
 | P3290 | [Machines that are handed to a new host during an outage of the bucket are refused until it ends](P3290-balancer-moves-machines-in-an-outage.md) | open |  |
 | P3291 | [A drain or a SIGTERM during an outage of the bucket stops the host's machines](P3291-drain-in-an-outage-stops-machines.md) | open |  |
 | P3292 | [Each move keeps the records of all a machine's checkpoints until the machine is deleted](P3292-moves-keep-checkpoints-records.md) | open |  |

@@ -12,13 +12,13 @@ with Fleet(linux=True, host_flags=("--cache-mib", "600")) as fleet:
     step(fleet, "POST", f"{MACHINE}/suspend")
     for name in NAMES:
         step(fleet, "POST", f"{MACHINE}/fork", {"name": name})
-        step(fleet, "GET", "/spin/20", to=name)
+        step(fleet, "GET", "/spin/50", to=name)
     waits, is_over = [], False
 
     def client(name):
         while not is_over:
             began = time.monotonic()
-            while ask(fleet, "/spin/20", name).status != 200 and time.monotonic() - began < 30:
+            while ask(fleet, "/spin/50", name).status != 200 and time.monotonic() - began < 30:
                 time.sleep(0.1)
             waits.append(time.monotonic() - began)
             time.sleep(0.5)

@@ -12,7 +12,7 @@ use crate::machine::context::answer_repeated_create;
 use crate::machine::disposition::Kind;
 use crate::machine::log_writer::{self, Contents, Edit, Reply};
 use crate::machine::message::{Envelope, Message, check_command};
-use crate::machine::phase::{End, SaveFor, WakeFor};
+use crate::machine::phase::{End, Phase, SaveFor, WakeFor};
 use crate::machine::transfer::Arrival;
 use crate::tuning::routing::NETWORK_DELAY;
 
@@ -136,7 +136,13 @@ impl Owner<'_> {
         if envelope.incarnation != self.context.lease.incarnation().id {
             return Err(self.unclaimed());
         }
-        envelope.preconditions.check_caller(self.ownership.life, &self.ownership.profile)?;
+        // A later life can have begun, and so be worth waiting for, only once this one's delete has been sent.
+        let refusal = |error: roost_types::Error| match self.status().phase {
+            Phase::Ended(_) => error.into(),
+            _ => RouteError::Failed(error),
+        };
+        let (life, profile) = (self.ownership.life, &self.ownership.profile);
+        envelope.preconditions.check_caller(life, profile).map_err(refusal)?;
         if envelope.preconditions.last.is_some_and(|last| epoch > last) {
             return Err(RouteError::Moved(Some(self.report().row)));
         }
