@@ -1559,3 +1559,45 @@ A separate reader judged `0466b16b..744d861b`, `61e76609` and `15b7cf28`. **All 
 | A host claims no machine that it has just released (`87f9f157`) | Nothing found. If the heir dies, the old owner refuses for 2 s at most. |
 | A scan passes over its host's own deletes (`0c2f418f`) | Nothing found. Their shards stay open, and the mark goes when the task ends or is dropped. |
 | The floor of shedding (`4d9131c7`) | Nothing found. By the journal's own table, the fleet is usual again later after a kill than with no shedding, in five seeds of six. |
+
+## Separate tests of `a353ee4d`, and of the fixes that came with format 8
+
+Guests were emulated, on a computer that was compiling beside them. Three tests of `a353ee4d` found 20 bugs.
+
+| Part | Found | What held |
+| --- | --- | --- |
+| The core | Slow peers ended a lease that they declined to relay. The fix of L3060 mends it. | Five records of probes on 6 to 30 hosts, with 188 faults and 1.17 million checks. Its judge caught 25 of 25 spoilt histories. A sixth record overloaded its own proxy, and does not count. |
+| Clients | L3250 to W3256, and P3258 | About 440 rounds of `exec`, `cp` and `ssh`, 26,800 requests in HTTP/2, and 9,700 events, under faults. Its checkers were not tried on spoilt histories. |
+| The operator's tools | S3220 to P3228, W3257, and tokens that an import left dead with no word | 83 exports and 94 imports with killed tools and faults of the bucket. |
+
+The write that was once missing from a volume's ledger did not recur: all 4,198 synced writes survived 118 faults. Once an acknowledged line followed 193 zeros that a crash had left, which is what the earlier checker had missed.
+The record did not judge `flush-minute` itself, `set-aside`, `ride-out`, `stampede`, `overload`, `erased`, `no-leaks` or `wrong-clock`.
+
+| Fixes that were attacked | Caused by them | Left by them |
+| --- | --- | --- |
+| The SDKs, files, init, limits and moves | W3160, P3162 | W3161; a delete that failed midway was still a refusal; an exported token got past L3004's fix |
+| The end of a run, leases and egress | L3040 | L3009 |
+| A call's entrance, backups and creates | W3200, P3201, P3010 | W3170 |
+
+| Change to a test | A separate reader's verdict |
+| --- | --- |
+| The oracles of leases, repeats and superseded guests | Stricter. |
+| The gate's seeds | A trial that was listed twice could hide its failure. That is mended. |
+| The tests of formats | As strict, but for one: no test has a host of format 7 refuse a log entry of format 8. That format has no required field yet, so add one with the first. |
+| TypeScript's test of an upload (P3162) | As strict. The assertion that went was the bug. |
+| The wait for the format to rise (W3257) | Two bounds are 15 s later, since the old ones demanded the bug. All four gain a lower bound. |
+
+### Leads
+
+- A burst of wakes can overshoot the reserve of descriptors, and machines that were refused for descriptors stayed refused for 40 s beside a peer with room.
+- A returning host's guest seems to end if its volume's commit fails before it is captured.
+- A machine whose saved state and volume both change during each of 50 readings is still left out of an export, which says so.
+- A `create` that a proxy holds can bring back a deleted machine. A commit of a guest with an earlier agent still has its commands.
+- After an export by name into a whole fleet's backup, a plain import restores only that machine, with no warning.
+- Exports carry no revocations, so an older export might revive a token in a restored fleet.
+- Hosts of format 7 answer `Roost-Moved-From` with 503 for a machine that this build has imported.
+- If a fork's host dies, a repeat with no key gets 429 for a project's last place.
+- A mount that another hides blocks the delete of its directory.
+- A host exits at its start if a call to the bucket takes over 3 s. Volumes are mounted `data=writeback`, which no document says.
+- A variable that is removed from a sandbox may stay in its `run_code` kernel, and a host that was cut off may skip event types that a webhook gained meanwhile.
+- Beside 150 callers of short commands, a small write no longer fails, but took up to 82 s.

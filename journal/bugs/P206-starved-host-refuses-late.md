@@ -10,6 +10,7 @@
 
 If a host begins to wait long for a core while it holds a call, its refusal can come after the promised 10 s. With 39 simulated hosts on one core, a create got its 502 after 10.12 s.
 `known_bug_a_host_that_begins_to_lag_during_a_call_refuses_it_late` shows it, and `known_bug_a_host_that_begins_to_lag_during_a_request_refuses_it_late` shows the same of a request.
+`testing/blackbox/known-bugs/run P206` runs the seed that found it.
 
 ## Cause
 

@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 878: 811 fixed, 1 partly fixed, 52 open, 2 assumed, 12 limit.
+There are 879: 811 fixed, 1 partly fixed, 53 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -150,6 +150,7 @@ There are 878: 811 fixed, 1 partly fixed, 52 open, 2 assumed, 12 limit.
 | L3005 | [A move went to a host that could not resume the memory, and said 200](L3005-move-off-a-full-host-loses-memory.md) | fixed |  |
 | L3008 | [A debugger that died while it stepped through init made the guest's kernel panic](L3008-dead-debugger-kills-init.md) | fixed |  |
 | L3009 | [A host that loses a slow bucket and one peer loses its guests' memory](L3009-slow-bucket-and-two-cuts-end-a-lease.md) | open |  |
+| L3012 | [A host that is starved just after its start loses its lease](L3012-starved-newcomer-loses-its-lease.md) | open |  |
 | L3020 | [An unforced delete or reboot of a sleeping machine dropped files that had been closed](L3020-sleeper-drops-its-cached-files.md) | fixed |  |
 | L3021 | [An unforced delete dropped what the guest had synced to its volume's device](L3021-delete-drops-synced-volume-writes.md) | fixed |  |
 | L3023 | [A flush was answered before the volume had the writes that sent no flush](L3023-flush-answers-before-its-volume.md) | fixed |  |

@@ -1,36 +1,23 @@
-"""`drain`: a rolling restart of a busy fleet holds no more than 1% of its requests for over 2 s."""
+"""`drain`: a rolling restart of a busy fleet holds no more than 1% of its requests for over 2 s.
 
-import time
+Small guests do not show it, so this runs the benchmark's peak load, on eight cores whatever it was given.
+"""
 
-from rig import Fleet, given, in_parallel, verdict
-from setups import MACHINE, TRIGGER, ask, in_background, linux_server, step
+import json
+import os
+import subprocess
+import tempfile
+from pathlib import Path
 
-NAMES = [f"w{it}" for it in range(18)]
+from rig import ROOST, given, verdict
 
-with Fleet(linux=True, host_flags=("--cache-mib", "600")) as fleet:
-    linux_server(fleet, 3)
-    step(fleet, "POST", f"{MACHINE}/suspend")
-    for name in NAMES:
-        step(fleet, "POST", f"{MACHINE}/fork", {"name": name})
-        step(fleet, "GET", "/spin/50", to=name)
-    waits, is_over = [], False
+BENCH = Path(__file__).resolve().parents[4] / "scripts/bench"
+LOAD = "--parents 4 --heap-mb 16 --rate 46 --seconds 26 --faults roll --hurry --longest-s 10"
 
-    def client(name):
-        while not is_over:
-            began = time.monotonic()
-            while ask(fleet, "/spin/50", name).status != 200 and time.monotonic() - began < 30:
-                time.sleep(0.1)
-            waits.append(time.monotonic() - began)
-            time.sleep(0.5)
-
-    clients = in_background(in_parallel, client, NAMES)
-    time.sleep(10)
-    given(max(waits) < 2, "requests stalled with no restart")
-    waits.clear()
-    for host in range(3):
-        given(not TRIGGER or fleet.terminate(host) == 0 and fleet.start_host(host), "a host did not restart")
-        time.sleep(2)
-    is_over = True
-    clients.result()
-    p99 = sorted(waits)[len(waits) * 99 // 100]
-    verdict(p99 <= 2, f"the p99 of {len(waits)} requests was {p99:.1f} s")
+os.sched_setaffinity(0, range(min(8, os.cpu_count())))
+with tempfile.NamedTemporaryFile() as results:
+    given(subprocess.call([BENCH, "--binary", ROOST, *LOAD.split(), "--json", results.name]) == 0, "the load failed")
+    figures = json.loads(Path(results.name).read_text())["figures"]
+p99_ms = next((it["value"] for name, it in figures.items() if "roll" in name and name.endswith(": p99")), None)
+given(p99_ms is not None, "the restart had too few requests for a p99")
+verdict(p99_ms <= 2000, f"the p99 during the restart was {p99_ms:.0f} ms")
