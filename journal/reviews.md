@@ -1578,6 +1578,9 @@ The record did not judge `flush-minute` itself, `set-aside`, `ride-out`, `stampe
 | The SDKs, files, init, limits and moves | W3160, P3162 | W3161; a delete that failed midway was still a refusal; an exported token got past L3004's fix |
 | The end of a run, leases and egress | L3040 | L3009 |
 | A call's entrance, backups and creates | W3200, P3201, P3010 | W3170 |
+| Builds, webhooks, tunnels, MCP and a secret's hold | P3015, P3016 | W3013, P3014 |
+
+The fixes of L3080, W3221, W3224, W3225, P3227, W3251, P3255 and W3257 have not been attacked.
 
 | Change to a test | A separate reader's verdict |
 | --- | --- |
@@ -1586,6 +1589,9 @@ The record did not judge `flush-minute` itself, `set-aside`, `ride-out`, `stampe
 | The tests of formats | As strict, but for one: no test has a host of format 7 refuse a log entry of format 8. That format has no required field yet, so add one with the first. |
 | TypeScript's test of an upload (P3162) | As strict. The assertion that went was the bug. |
 | The wait for the format to rise (W3257) | Two bounds are 15 s later, since the old ones demanded the bug. All four gain a lower bound. |
+| A sleeper's cached files (L3040) | **Weaker in CI.** The flush and the fork are now L3041's test, which ends at its first case and has no paused machine. |
+| P1861's test, now of real processes | **Weaker in CI,** which does not run it, and so holds a restart only to the simulator's 3 s. It has no control. Its one run had a p99 of 30 s, beside other tests. |
+| Two kept seeds, which show L3012 and P206 | **Weaker in CI.** Only the stage `timed_bugs` runs them, and takes any failure for their bugs. They should be expected failures of the stage `simulator`. |
 
 ### Leads
 

@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 879: 811 fixed, 1 partly fixed, 53 open, 2 assumed, 12 limit.
+There are 883: 811 fixed, 1 partly fixed, 57 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -518,6 +518,7 @@ There are 879: 811 fixed, 1 partly fixed, 53 open, 2 assumed, 12 limit.
 | W3001 | [After a crash that booted, a lost command's pid named another command](W3001-boots-give-the-same-process-ids.md) | fixed |  |
 | W3006 | [A move said 200 for a machine that had lost its memory](W3006-move-says-200-after-a-crash.md) | fixed |  |
 | W3007 | [A move acted on another epoch than it named](W3007-move-ignores-its-epoch.md) | fixed |  |
+| W3013 | [An MCP cancel is accepted and lost if the host that serves its call is paused for long](W3013-mcp-cancel-is-lost-in-a-long-pause.md) | open |  |
 | W3022 | [A move or an exit whose last save had failed reported success](W3022-move-hides-a-failed-save.md) | fixed |  |
 | W3024 | [A guest that was taken back was listed as outdated](W3024-guest-taken-back-is-outdated.md) | fixed |  |
 | W3025 | [A refused call kept a guest from being taken back, and a refused update marked its machine](W3025-refused-edit-has-effects.md) | fixed |  |
@@ -882,6 +883,9 @@ There are 879: 811 fixed, 1 partly fixed, 53 open, 2 assumed, 12 limit.
 | P2241 | [On a busy computer, a build with the largest disk ran out of time to boot](P2241-build-has-no-time-to-grow-its-disk.md) | fixed |  |
 | P3010 | [During an upgrade, a command that enters a full host waits 24 s for a failover](P3010-full-host-delays-a-failover-in-an-upgrade.md) | open |  |
 | P3011 | [A call that named a life which its machine's name had not reached got 503 for ever](P3011-later-life-is-refused-for-ever.md) | fixed |  |
+| P3014 | [A timed exit on a slow bucket can make a webhook report a loss that did not happen](P3014-timed-exit-shows-a-gap.md) | open |  |
+| P3015 | [A new image counts twice against its project's quota for a moment](P3015-new-image-counts-twice.md) | open |  |
+| P3016 | [A quiet tunnel is reset if new connections to its host are dropped](P3016-quiet-tunnel-is-reset.md) | open |  |
 | P3027 | [Changes whose callers had given up kept a moving machine unserved for a minute](P3027-queued-changes-hold-up-a-move.md) | fixed |  |
 | P3062 | [A host that could send and not receive kept its machines for 37 s](P3062-deaf-host-keeps-its-machines.md) | fixed |  |
 | P3063 | [A starved host took itself to be alone, and lost its lease](P3063-starved-host-takes-itself-to-be-alone.md) | fixed |  |
