@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 883: 811 fixed, 1 partly fixed, 57 open, 2 assumed, 12 limit.
+There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 
 ## Lost data
 
@@ -886,6 +886,7 @@ There are 883: 811 fixed, 1 partly fixed, 57 open, 2 assumed, 12 limit.
 | P3014 | [A timed exit on a slow bucket can make a webhook report a loss that did not happen](P3014-timed-exit-shows-a-gap.md) | open |  |
 | P3015 | [A new image counts twice against its project's quota for a moment](P3015-new-image-counts-twice.md) | open |  |
 | P3016 | [A quiet tunnel is reset if new connections to its host are dropped](P3016-quiet-tunnel-is-reset.md) | open |  |
+| P3017 | [A starved host can exit without ending its lease](P3017-exited-host-leaves-its-lease.md) | open |  |
 | P3027 | [Changes whose callers had given up kept a moving machine unserved for a minute](P3027-queued-changes-hold-up-a-move.md) | fixed |  |
 | P3062 | [A host that could send and not receive kept its machines for 37 s](P3062-deaf-host-keeps-its-machines.md) | fixed |  |
 | P3063 | [A starved host took itself to be alone, and lost its lease](P3063-starved-host-takes-itself-to-be-alone.md) | fixed |  |
