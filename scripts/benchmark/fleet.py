@@ -5,6 +5,7 @@ import asyncio
 import collections
 import contextlib
 import os
+import re
 import shutil
 import signal
 import threading
@@ -18,12 +19,14 @@ from testing.blackbox import rig
 from .client import SET_UP_S, Client, now
 from .machine import PROGRAMS, Machine
 from .report import Report
+from .threads import ThreadTimes
 
 GET_MS, PUT_MS, ZONES = 25, 50, 3
 IMAGE_FLAGS = ("--memory-mib=1024", "--packages=git,nodejs")
 # The file in which a build with those flags leaves its packages.
 IMAGE_ROOT = "bookworm-minimal+git+nodejs.tar"
 IDLE_S = 1
+QUEUE_WAIT = re.compile(r'roost_(?P<queue>cpu|guest_queue)_wait_seconds_sum(\{class="(?P<class>\w+)"\})? (?P<seconds>.+)')
 TICK_MS = 1000 / os.sysconf("SC_CLK_TCK")
 
 T = TypeVar("T")
@@ -76,6 +79,8 @@ class Site:
         self.crashes: set[tuple[str, int]] = set()
         # Each second: the time, and the CPU time that each host and its guests have used so far.
         self.usage: list[tuple[float, list[float]]] = []
+        # Each second too: the time, and the totals of each kind of thread.
+        self.thread_times: list[tuple[float, dict[tuple[str, str], float]]] = []
         threading.Thread(target=self.watch_cpu, daemon=True).start()
 
     def cores_of(self, host: int) -> list[int]:
@@ -86,7 +91,7 @@ class Site:
 
     def watch_cpu(self) -> None:
         """Counts by process and not by core, so that other programs on the computer do not pass for load."""
-        totals, seen = [0.0 for _ in self.hosts], dict[int, float]()
+        totals, seen, threads = [0.0 for _ in self.hosts], dict[int, float](), ThreadTimes()
         while True:
             pids = self.pids()
             used = {pid: sum(it) for pid, it in cpu_ms(pids.values()).items()}
@@ -94,12 +99,25 @@ class Site:
                 totals[host] += max(0, used.get(pid, 0) - seen.get(pid, 0))
                 seen[pid] = max(used.get(pid, 0), seen.get(pid, 0))
             self.usage.append((now(), totals.copy()))
+            elapsed_s = now() - self.thread_times[-1][0] if self.thread_times else 0
+            self.thread_times.append((now(), threads.read(pids.values(), elapsed_s)))
             time.sleep(1)
 
     def busy(self, start: float, end: float) -> list[float]:
         """The percentage of its cores that each host in service used."""
         (began, before), (ended, after) = (min(self.usage, key=lambda it: abs(it[0] - at)) for at in (start, end))
         return [(after[it] - before[it]) / (10 * max(ended - began, 1) * self.cores_each) for it in sorted(self.client.open)]
+
+    def threads(self, start: float, end: float) -> dict[tuple[str, str], float]:
+        """How many threads of each kind were running or waiting, on average."""
+        (began, before), (ended, after) = (min(self.thread_times, key=lambda it: abs(it[0] - at)) for at in (start, end))
+        return {key: (it - before.get(key, 0)) / max(ended - began, 1) for key, it in after.items()}
+
+    def queue_waits(self) -> dict[tuple[int, str], float]:
+        """The seconds that each host in service has kept work waiting, in each of its queues."""
+        pages = {it: self.fleet.exchange(it, "GET", "/metrics").body.decode() for it in list(self.client.open)}
+        found = ((host, QUEUE_WAIT.match(line)) for host, page in pages.items() for line in page.splitlines())
+        return {(host, it["class"] or it["queue"]): float(it["seconds"]) for host, it in found if it}
 
     def used(self) -> collections.Counter[str]:
         """The bucket's running totals, with the CPU time of the hosts and of their guests."""

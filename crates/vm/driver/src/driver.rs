@@ -297,6 +297,9 @@ pub trait Guest: Any + Send + Sync {
         false
     }
 
+    /// Tells it that a request is on its way. A guest that has clients keeps its whole share of the processors.
+    fn note_request(&self) {}
+
     /// Whether the connections that it has left are to be kept for clients with a token.
     fn is_crowded(&self) -> bool {
         false

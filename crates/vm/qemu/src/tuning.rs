@@ -56,7 +56,7 @@ pub const MAX_REPLY_BYTES: usize = 64 << 10;
 
 // What one guest may take.
 
-/// A guest counts as busy once it has used this much processor time in one wake, which is more than
+/// A guest counts as busy once it has used this much processor time with no request, which is more than
 /// an emulated boot and a small server take.
 pub const FULL_SHARE_CPU_TIME: Duration = Duration::from_secs(10);
 /// So many busy guests weigh as much as one other. With many more, a busy guest could be too slow to

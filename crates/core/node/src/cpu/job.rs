@@ -80,6 +80,20 @@ impl Job {
 }
 
 impl Class {
+    pub(super) fn as_str(self) -> &'static str {
+        match self {
+            Self::Thaw => "thaw",
+            Self::Resume => "resume",
+            Self::Rescue => "rescue",
+            Self::Takeover => "takeover",
+            Self::Boot => "boot",
+            Self::Retry => "retry",
+            Self::Create => "create",
+            Self::Sleep => "sleep",
+            Self::Move => "move",
+        }
+    }
+
     /// Whether a client waits for one of the host's own machines.
     pub(super) fn is_wake(self) -> bool {
         matches!(self, Self::Thaw | Self::Resume | Self::Boot)

@@ -87,6 +87,8 @@ impl CpuScheduler {
                 true => self.env.timeout_at(job.deadline, &mut ticket.admitted).await == Ok(Ok(())),
                 false => (&mut ticket.admitted).await.is_ok(),
             };
+            let waited = self.env.now() - permit.began;
+            metrics::histogram!("roost_cpu_wait_seconds", "class" => class.as_str()).record(waited);
             if !is_admitted {
                 return Err(refusal(class));
             }
@@ -220,7 +222,7 @@ impl Drop for CpuPermit {
 }
 
 /// Completes once a guest has used next to no CPU, and read nothing, for a whole `window`. `sample`
-/// gives its CPU time and its count of reads, or None while it has no process or waits for a read.
+/// gives its CPU time and its count of reads, or None while that says nothing.
 pub(crate) async fn until_idle(
     env: &Env,
     window: Duration,

@@ -38,6 +38,7 @@ impl Machines {
             let permit = permit?;
             let is_quiet = || gate.is_quiet(arrived);
             self.host.cpu.check_request(arrived, is_quiet).map_err(RouteError::Failed)?;
+            gate.guest.note_request();
             return Ok(permit);
         }
         self.refuse_other_projects(name, access.credential.project(), |it| access.is_public(it))?;

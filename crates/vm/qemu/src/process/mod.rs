@@ -10,6 +10,7 @@ mod share;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use roost_driver::{Console, Disk, GuestError, Launch};
@@ -62,6 +63,8 @@ pub struct Lifecycle {
     pub gone: CancellationToken,
     /// Notified whenever the guest is frozen.
     pub frozen: Arc<Notify>,
+    /// Set by each request for the guest, and cleared when its share is reviewed.
+    pub was_asked: Arc<AtomicBool>,
     /// Notified to have the process sent SIGCONT.
     pub must_continue: Arc<Notify>,
     /// What this process has printed, its guest included.
@@ -322,7 +325,7 @@ async fn supervise(
         let mut servers = servers.await.unwrap_or_default();
         let deprioritize = async {
             if let Ok(share) = &share {
-                share.lower_while_busy(FULL_SHARE_CPU_TIME, &lifecycle.frozen).await;
+                share.lower_while_busy(FULL_SHARE_CPU_TIME, &lifecycle).await;
             }
             std::future::pending().await
         };

@@ -348,6 +348,10 @@ impl Guest for Vm {
         self.qemu.network.open_ahead(port.unwrap_or(self.default_port));
     }
 
+    fn note_request(&self) {
+        self.qemu.lifecycle.was_asked.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     fn is_crowded(&self) -> bool {
         self.qemu.network.is_crowded()
     }

@@ -44,6 +44,7 @@ use roost_fence::log::Writer;
 use roost_fence::record::{Machine, Record, Resume};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Env, Epoch, Instant, Settings, Task};
+use tokio::sync::oneshot;
 
 use self::alarm::Alarms;
 use self::events::Event;
@@ -55,7 +56,7 @@ use self::roll_back::{Damage, Loss};
 use self::timer::Timer;
 use super::context::ActorContext;
 use super::disks::Spaces;
-use super::gate::RequestGate;
+use super::gate::{Permit, RequestGate};
 use super::log_writer::{LogWriter, WriterFailure, checkpoint};
 use super::message::Message;
 use super::ownership::{Claim, Ownership};
@@ -66,7 +67,7 @@ use super::status::Status;
 use super::stopped_guest::Provenance;
 use super::transfer::Arrival;
 use crate::admission::{PausedGuest, WakeHistory};
-use crate::calls::{Detail, Report};
+use crate::calls::{Detail, Report, RouteError};
 
 /// Whether the owner still has the machine.
 type Step = ControlFlow<()>;
@@ -80,6 +81,8 @@ pub(super) struct Owner<'a> {
     spaces: Spaces,
     /// Whether the takeover prefetched for the coming wake. Those reads make that wake a cold one.
     was_prefetched: bool,
+    /// Where the answer goes to the request that is being let in.
+    waker: Option<oneshot::Sender<Result<Permit, RouteError>>>,
     /// Whether a guest whose start was cut short has written to the disks in this epoch.
     has_unstarted_writes: bool,
     /// The epoch in which a damaged machine was taken, only to be restored or deleted.
@@ -197,6 +200,7 @@ impl<'a> Owner<'a> {
                 writer,
                 context.lease.clone(),
             ),
+            waker: None,
             has_unstarted_writes: false,
             damage: None,
             has_failed_start: false,
@@ -309,7 +313,9 @@ impl<'a> Owner<'a> {
         match (checked, message) {
             (Err(refusal), message) => message.refuse(refusal),
             (Ok(()), Message::Request { access, arrived, reply }) => {
-                drop(reply.send(Box::pin(self.admit(access, arrived)).await));
+                self.waker = Some(reply);
+                let admitted = Box::pin(self.admit(access, arrived)).await;
+                drop(self.waker.take().map(|reply| reply.send(admitted)));
             }
             (Ok(()), Message::Command { command, envelope, reply }) => {
                 return Box::pin(self.execute(command, envelope, reply)).await;

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use roost_driver::{CpuMeter, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::Resume;
@@ -22,9 +23,10 @@ use crate::cpu::{self, Class, Cost, CpuPermit, rescue_deadline, until_idle};
 use crate::machine::disks::{Loan, Volume};
 use crate::machine::gate::{Permit, RequestGate, Start};
 use crate::machine::log_writer::{Contents, Edit, preempted};
+use crate::machine::message::Message;
 use crate::machine::ownership::EgressGate;
 use crate::machine::phase::{Phase, StartStep, WakeFor};
-use crate::tuning::admission::IDLE_START_AFTER;
+use crate::tuning::admission::{IDLE_START_AFTER, WORK_CHECK_INTERVAL};
 use crate::tuning::machine::{MAX_BOOTS_CUT_SHORT, MAX_TICK_INTERVAL, START_TIMEOUT};
 
 type Woken = Result<Arc<RequestGate>, RouteError>;
@@ -256,24 +258,35 @@ impl Owner<'_> {
         gate
     }
 
-    /// Waits until the host's CPU has time for a thaw or a start.
+    /// Waits until the host's CPU has time for a thaw or a start, and gives up if no request is left by then.
     pub(super) async fn admit_wake(&self, class: Class) -> Result<CpuPermit, RouteError> {
+        let cpu = &self.context.machines.host.cpu;
+        let permit = cpu.admit(self.wake_job(class)).await.map_err(RouteError::Failed)?;
+        let is_waiting = |it: &Message| it.starts_guest() && !it.is_abandoned();
+        let has_gone = self.waker.as_ref().is_some_and(|it| it.is_closed());
+        // A rescue's clients have waited longest, and are the likeliest to be between two tries.
+        if has_gone && class != Class::Rescue && !self.context.mailbox.has(is_waiting) {
+            return Err(RouteError::Failed(Code::Overloaded.because("the request has gone")));
+        }
+        Ok(permit)
+    }
+
+    fn wake_job(&self, class: Class) -> cpu::Job {
         let (host, now) = (&self.context.machines.host, self.env.now());
         let deadline = match class {
             Class::Rescue => rescue_deadline(now, host.parts.bucket.limiter().call_latency()),
             _ => now + REQUEST_DEADLINE,
         };
-        let job = cpu::Job {
+        cpu::Job {
             project: self.ownership.profile.project.clone(),
             rested: self.history.asleep_for(now).unwrap_or(Duration::MAX),
             ..cpu::Job::new(class, Cost::of(self.settings().needs()), deadline)
-        };
-        host.cpu.admit(job).await.map_err(RouteError::Failed)
+        }
     }
 
     /// Starts the guest once admission control allows. What runs during a start is its tenant's to
     /// choose, and may never end. So a start gives its permit back once it stops computing. A probe
-    /// does that when it has to wait for the bucket, while a microVM computes between its reads.
+    /// does that at its first wait for the bucket, and a microVM, which computes between reads, at a long one.
     async fn start_when_admitted(
         &self,
         resume: Option<&Resume>,
@@ -287,12 +300,20 @@ impl Owner<'_> {
             None => Class::Boot,
             Some(_) => Class::Resume,
         };
-        let (machines, mut permit) = (&self.context.machines, Some(self.admit_wake(class).await?));
+        let machines = &self.context.machines;
+        if !is_probe {
+            machines.host.cpu.check(&self.wake_job(class)).map_err(RouteError::Failed)?;
+        }
+        let resume = self.load_devices(resume).await?;
+        let mut permit = Some(self.admit_wake(class).await?);
         machines.admit_start(&self.context.name, &self.settings()).map_err(RouteError::Failed)?;
         let (fetches, cpu) = (self.spaces.fetches(), CpuMeter::default());
-        let sample =
-            || cpu.read().filter(|_| !self.spaces.is_being_read()).zip(Some(self.spaces.fetches()));
-        let mut idle = std::pin::pin!(until_idle(&machines.env, IDLE_START_AFTER, sample));
+        let at_rest = || cpu.read().zip(Some(self.spaces.fetches()));
+        let in_a_read = || at_rest().filter(|_| self.spaces.is_being_read());
+        let mut idle = std::pin::pin!(futures::future::select(
+            Box::pin(until_idle(&machines.env, IDLE_START_AFTER, at_rest)),
+            Box::pin(until_idle(&machines.env, WORK_CHECK_INTERVAL, in_a_read)),
+        ));
         let mut starting = std::pin::pin!(self.start_guest(resume, loan, &cpu));
         let started = std::future::poll_fn(|context| {
             let progress = starting.as_mut().poll(context);
@@ -305,26 +326,26 @@ impl Owner<'_> {
         Ok(started.await?.map(|guest| (guest, permit)))
     }
 
+    /// Gives the state of the devices, with which a microVM's working set is fetched. That takes no place
+    /// for the CPU, so a bucket that is slow holds up no wake that can do without it.
+    async fn load_devices(&self, resume: Option<&Resume>) -> Result<Option<Bytes>, RouteError> {
+        self.spaces.forget_damage();
+        let Some(resume) = resume else { return Ok(None) };
+        let loading = self.env.timeout(START_TIMEOUT, self.spaces.load_devices(&resume.devices));
+        let loaded = loading.await.map_err(|late| self.cannot_start(late, RouteError::Later))?;
+        loaded.map(Some).map_err(|error| self.cannot_start(error, RouteError::Failed))
+    }
+
     /// Starts the guest, unless the saved memory cannot be resumed on this host.
     async fn start_guest(
         &self,
-        resume: Option<&Resume>,
+        resume: Option<Bytes>,
         loan: &Loan,
         cpu: &CpuMeter,
     ) -> Result<Result<Arc<dyn roost_driver::Guest>, Unresumed>, RouteError> {
         let machines = &self.context.machines;
         let (env, deadline) = (&machines.env, machines.env.now() + START_TIMEOUT);
         let too_late = |late| self.cannot_start(late, RouteError::Later);
-        self.spaces.forget_damage();
-        let resume = match resume {
-            Some(resume) => {
-                let loading = self.spaces.load_devices(&resume.devices);
-                Some(env.timeout_at(deadline, loading).await.map_err(too_late)?)
-            }
-            None => None,
-        };
-        let resume =
-            resume.transpose().map_err(|error| self.cannot_start(error, RouteError::Failed))?;
         let (console, is_resuming) = (&self.context.status.console, resume.is_some());
         if resume.is_none() {
             console.note(format_args!("booting, in epoch {}", self.ownership.epoch()));
@@ -370,7 +391,7 @@ impl Owner<'_> {
 
     pub(super) fn launch(
         &self,
-        resume: Option<bytes::Bytes>,
+        resume: Option<Bytes>,
         loan: &Loan,
         cpu: &CpuMeter,
     ) -> Launch {
