@@ -2,17 +2,16 @@
 //! without HTTP.
 
 use std::any::Any;
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_node::{
-    Access, GuestConnections, GuestQueue, MAX_GUEST_CONCURRENCY, Node, Permit, QueueTicket,
+    Access, GuestConnections, Lane, Node,
     REQUEST_DEADLINE, Route, RouteError, RoutedCall,
 };
-use roost_types::{CallError, Code, Env, Epoch, Instant, Name, Result};
+use roost_types::{CallError, Code, Epoch, Instant, Name, Result};
 
 use crate::connections::Purpose;
 use crate::costs;
@@ -115,36 +114,8 @@ fn too_late() -> roost_types::Error {
     Code::Unavailable.because("the guest could not be reached in time")
 }
 
-/// The way to a Linux guest's server. Other guests need no connections.
-struct GuestPool {
-    queue: GuestQueue,
-    connections: GuestConnections<(), Connection>,
-}
-
-impl Default for GuestPool {
-    fn default() -> Self {
-        Self { queue: GuestQueue::new(MAX_GUEST_CONCURRENCY), connections: Default::default() }
-    }
-}
-
-impl GuestPool {
-    /// Waits for a place among the guest's requests, and for a connection.
-    async fn reach<'a>(
-        &'a self,
-        env: &'a Env,
-        pass: &'a Permit,
-        guest: &SimGuest,
-        deadline: Instant,
-    ) -> Result<(Option<QueueTicket<'a>>, Connection)> {
-        let mut ticket = self.queue.admit(env, pass, None, deadline).await?;
-        let connect = async { Ok::<_, Infallible>(guest.open_connection().await) };
-        let taken = env.timeout_at(deadline, self.connections.take_or((), connect)).await;
-        let Ok((connection, _)) = taken.map_err(|_| too_late())?;
-        ticket.mark_delivered();
-        charge(costs::linux::DELIVERY);
-        Ok((Some(ticket), connection))
-    }
-}
+/// The connections to a Linux guest's server. Other guests need none.
+type Connections = GuestConnections<(), Connection>;
 
 async fn visit(
     host: &Host,
@@ -154,20 +125,28 @@ async fn visit(
 ) -> Result<Epoch, RouteError> {
     let access = Access::of_operator(deadline);
     let pass = node.admit(&request.name, access).await?;
+    let (pass, mut ticket) = node.await_turn(&request.name, pass, Lane::SERVERS).await?;
     let guest: Arc<dyn Any + Send + Sync> = pass.guest().clone();
     let guest = guest.downcast::<SimGuest>().expect("a simulated host has simulated guests");
     if !guest.is_alive() {
         return Err(RouteError::Later(Code::Unavailable.because("the guest takes no connection")));
     }
-    let pool = host.port.world.setup.has_linux_guests.then(|| pass.attachment::<GuestPool>());
-    let (mut ticket, mut connection) = match &pool {
-        Some(pool) => tokio::select! {
-            biased;
-            () = pass.closed() => return Err(RouteError::Later(too_late())),
-            reached = pool.reach(&host.env, &pass, &guest, deadline) => reached.map_err(RouteError::Failed)?,
-        },
-        None => Default::default(),
-    };
+    let kept = host.port.world.setup.has_linux_guests.then(|| pass.attachment::<Connections>());
+    let mut connection = Connection::default();
+    if let Some(kept) = &kept {
+        // A real guest that has ended refuses the connection.
+        let connect = async {
+            tokio::select! {
+                biased;
+                () = pass.closed() => Err(RouteError::Later(too_late())),
+                connection = guest.open_connection() => Ok(connection),
+            }
+        };
+        let taken = host.env.timeout_at(deadline, kept.take_or((), connect)).await;
+        (connection, _) = taken.map_err(|_| RouteError::Failed(too_late()))??;
+        charge(costs::linux::DELIVERY);
+    }
+    ticket.mark_delivered();
     if host.env.now() >= deadline {
         return Err(RouteError::Failed(too_late()));
     }
@@ -180,11 +159,12 @@ async fn visit(
         biased;
         done = answered => done,
         () = pass.expired(|| false) => None,
+        () = pass.evicted(&ticket) => None,
     };
     let done = done.ok_or_else(|| pass.unanswered())?;
-    ticket.iter_mut().for_each(QueueTicket::mark_answered);
-    if let Some(pool) = &pool {
-        pool.connections.put(&host.env, (), connection, pass.guest().idle_connection_limit());
+    ticket.mark_answered();
+    if let Some(kept) = &kept {
+        kept.put(&host.env, (), connection, pass.guest().idle_connection_limit());
     }
     host.port.world.oracle().answer_released(done, pass.epoch());
     Ok(pass.epoch())

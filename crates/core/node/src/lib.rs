@@ -86,8 +86,7 @@ mod uploads;
 mod zones;
 
 pub use admission::{
-    Access, Conditions, Credential, GuestActivity, GuestConnections, GuestGauge, GuestQueue,
-    QueueTicket, Standing,
+    Access, Conditions, Credential, GuestConnections, Lane, QueueTicket, Standing,
 };
 pub use api::events::{EventList, News};
 pub use api::{
@@ -108,7 +107,6 @@ pub use roost_fence::webhooks::{Webhook, WebhookSettings};
 pub use roost_gossip::Query;
 pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::RoutedCall;
-pub use tuning::admission::MAX_GUEST_CONCURRENCY;
 pub use tuning::api::{MAX_FORKS, MAX_OWNERS_ASKED, MAX_PROJECT_TOKENS, OWNERS_ASKED_AT_ONCE};
 pub use tuning::background::SAME_SIGNAL_WITHIN;
 pub use tuning::machine::FINISH_REQUESTS_FOR;

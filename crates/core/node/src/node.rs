@@ -14,7 +14,7 @@ use roost_types::tuning::SHORT_PAUSE;
 use roost_types::{Code, HostName, IncarnationId, Instant, LogName, Name, Result, Row, Service};
 
 use crate::absences::Absences;
-use crate::admission::Access;
+use crate::admission::{Access, Lane, QueueTicket};
 use crate::api::Node;
 use crate::calls::RouteError;
 use crate::cpu::CpuScheduler;
@@ -252,6 +252,17 @@ impl Node {
     /// if need be.
     pub async fn admit(&self, name: &Name, access: Access) -> Result<Permit, RouteError> {
         self.local().machines.admit(name, access).await
+    }
+
+    /// Holds a request that has its `permit` until the guest has room for it in this `lane`. If the guest
+    /// is replaced meanwhile, the permit that is returned is for its successor.
+    pub async fn await_turn(
+        &self,
+        name: &Name,
+        permit: Permit,
+        lane: Lane,
+    ) -> Result<(Permit, QueueTicket), RouteError> {
+        self.local().machines.await_turn(name, permit, lane).await
     }
 
     /// Completes once this host has heard that the lease of `incarnation` has ended, and no sooner

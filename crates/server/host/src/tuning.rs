@@ -128,8 +128,6 @@ pub const TUNNEL_PING_INTERVAL: Duration = Duration::from_secs(25);
 
 /// How many calls that give input to commands an agent may have besides: one for each command.
 pub const MAX_INPUT_CONCURRENCY: usize = roost_agent::MAX_RUNNING;
-/// How often a request that waits for that limit checks whether the guest's volume has stalled.
-pub const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 /// While a new connection to a user's server has had no answer, older ones that are idle are closed this often.
 pub const CLOSE_IDLE_EVERY: Duration = Duration::from_millis(50);
 /// After this long, those that are in use are closed too, as they come free. If it were sooner, a server

@@ -77,6 +77,8 @@ pub const HALF_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// and is sent nothing ahead of its response unless that takes [`HALF_CLOSE_PROBE_AFTER`].
 pub const HALF_CLOSE_FOLLOWS_WITHIN: Duration = Duration::from_millis(250);
 pub const HALF_CLOSE_PROBE_AFTER: Duration = Duration::from_secs(20);
+/// The host looks for the reset of a client that it has probed after this long, and then ever less often.
+pub const FIRST_RESET_CHECK_AFTER: Duration = Duration::from_millis(2);
 /// How often a connection that has a token is checked for a client that is alive but does not read.
 pub const READER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a closed connection goes on discarding input, for its client to finish and hang up.

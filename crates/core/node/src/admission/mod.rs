@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `request` | whether a request's token and conditions let it reach a machine | |
 //! | `guest_limit` | how many requests a guest is given at once | the guest's time |
-//! | `guest_queue` | which of the requests that wait for that goes next, and which are refused early | the guest's time |
+//! | `guest_queue` | which of the requests that wait for that goes next | the guest's time |
 //! | `guest_connections` | which request gets a connection that comes free | the guest's time |
 //! | `guest_memory` | which paused guests are kept, and whether another guest has room | memory, descriptors and tasks |
 //! | `growth` | which running guests are halted while memory is short | memory |
@@ -29,9 +29,9 @@ mod wake_history;
 pub(crate) use commit_queue::{CommitQueue, HostCommits, QueuedCommit, UploadPermit};
 pub(crate) use growth::Growth;
 pub use guest_connections::GuestConnections;
-pub use guest_limit::GuestActivity;
 pub(crate) use guest_memory::{GuestMemory, PausedGuest, holds_connections, refuse_start};
-pub use guest_queue::{GuestGauge, GuestQueue, QueueTicket};
+pub(crate) use guest_queue::{GuestActivity, GuestGauge, GuestQueue};
+pub use guest_queue::{Lane, QueueTicket};
 pub use request::{Access, Conditions, Credential, Standing};
 pub(crate) use spare_slots::{FleetSlots, OrphanCount};
 pub(crate) use wake_history::WakeHistory;

@@ -87,16 +87,19 @@ const _: () = assert!(is_shorter(
 pub const MAX_GUEST_CONCURRENCY: usize = 128;
 /// A guest's limit is at least this for each of its processors, and this again for requests on their way.
 pub const REQUESTS_PER_GUEST_CPU: usize = 2;
-/// How much work a guest is given ahead. So a turn must come this long before the deadline, and a guest
-/// that uses more CPU than this for each answer is taken to be busy with something else.
+/// How much work a guest is given ahead, if that is more. A request's turn must come this long before its deadline.
 pub const WORK_AHEAD: Duration = Duration::from_millis(250);
-/// A guest that answers nothing holds requests up while it computes for this long, or waits for this long.
-pub const MAX_GUEST_SILENCE: Duration = Duration::from_secs(1);
+/// The CPU time that one unanswered request is taken to account for. A guest that uses more has other work.
+pub const MAX_REQUEST_CPU: Duration = Duration::from_secs(1);
+/// So much of a new process's CPU time goes on restoring its guest, and on translating what that runs first.
+pub const GUEST_WARM_UP: Duration = Duration::from_secs(2);
 /// How often a host looks at a guest that requests wait for: when it was last idle, and when it stays busy.
 pub const GUEST_LOOK_INTERVALS: Range<Duration> =
     Duration::from_millis(2)..Duration::from_millis(32);
-/// The pace of a guest's queue is judged by so many of its latest turns.
-pub const PACE_TURNS: Range<usize> = 24..64;
+/// A client that gives up while it waits gives so many turns to the newest requests. If a fifth do, they get all.
+pub const TURNS_PER_HANG_UP: usize = 4;
+/// How often a request that waits for a full lane checks whether the guest's volume has stalled.
+pub const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 
 // Guests' memory.
 

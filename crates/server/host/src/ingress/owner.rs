@@ -16,7 +16,7 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use roost_driver::GuestError;
 use roost_listener::guessing::{Delivery, Hearer, Unanswered};
-use roost_node::{Access, Permit, RouteError, Standing, Wake};
+use roost_node::{Access, Permit, QueueTicket, RouteError, Standing, Wake};
 use roost_peer::{Broken, Content, Piece, RECEIPT_AHEAD, Receipt, Recipient, RequestBody};
 use roost_types::tuning::RETRY_INTERVAL;
 use roost_types::{Code, Env, Instant};
@@ -24,8 +24,8 @@ use roost_types::{Code, Env, Instant};
 use super::forward::{Framing, GuestResponse, RequestHead, ResponseHead};
 use super::guest_connection::{Failure, GuestConnection, UploadState};
 use super::http1::{Head, Rest};
-use super::kept::Kind;
-use super::pool::GuestPool;
+use super::kept::{KeptConnections, Kind};
+use super::lanes::lane_of;
 use super::{Ingress, agent, grant};
 use crate::tuning::{
     CONFIRM_TIMEOUT, FINISH_STREAMS_FOR, MAX_CONNECT_BACKOFF, MIN_CONNECT_BACKOFF,
@@ -50,14 +50,19 @@ pub async fn call_guest(
     if super::usage::is_asked_for(request) {
         permit.mark_as_no_activity();
     }
-    let (mut admitted, mut wake_time, mut first_wake) = (env.now(), permit.wake_time(), None);
+    // The time for which it has waited for wakes after its first is not the guest's.
+    let (admitted, first_wait) = (env.now(), permit.wake_time());
+    let (mut wake_time, mut first_wake) = (Duration::ZERO, None);
     let mut pause = MIN_CONNECT_BACKOFF;
     let visit =
         Visit { ingress, request, body, deadline, receipt, recipient: recipient.as_deref() };
     let (mut connection, head) = loop {
-        let (code, why) = match send_request(visit, &permit, false).await? {
+        let (head, mut ticket);
+        (head, permit, ticket) = await_turn(visit, permit).await?;
+        wake_time += permit.wake_time();
+        let (code, why) = match send_request(visit, &head, &permit, &mut ticket, false).await? {
             Ok(sent) => break sent,
-            Err(Setback::Crossed) => match Box::pin(send_request(visit, &permit, true)).await {
+            Err(Setback::Crossed) => match Box::pin(send_request(visit, &head, &permit, &mut ticket, true)).await {
                 Ok(Ok(sent)) => break sent,
                 // No error may now say that it has had no effect.
                 _ => return Err(hung_up()),
@@ -72,13 +77,11 @@ pub async fn call_guest(
         first_wake = first_wake.or(Some(permit.wake()).filter(|wake| *wake != Wake::None));
         // The guest may have crashed, and then the next permit is for its successor.
         let suspension = permit.suspension();
-        drop(permit);
+        drop((ticket, permit));
         env.sleep(pause).await;
         suspension.check_retry(Code::Unavailable)?;
         pause = MAX_CONNECT_BACKOFF.min(2 * pause);
         permit = node.admit(&request.machine, access).await?;
-        wake_time += permit.wake_time();
-        admitted = admitted + permit.wake_time();
     };
     set_patience(&mut permit, request, &head)?;
     tracing::debug!(request = %request.id, machine = %request.machine, "the guest answered");
@@ -91,7 +94,7 @@ pub async fn call_guest(
         epoch: permit.epoch(),
         wake: first_wake.unwrap_or_else(|| permit.wake()),
         wake_time,
-        guest_time: env.now() - admitted,
+        guest_time: (env.now() - admitted).saturating_sub(wake_time - first_wait),
     };
     let whole = if connection.is_owed_body() { None } else { connection.take_whole() };
     let kind = Kind::of(request, &permit);
@@ -116,7 +119,7 @@ pub async fn call_guest(
 }
 
 fn put_back(env: &Env, permit: &Permit, kind: Kind, connection: GuestConnection) {
-    permit.attachment::<GuestPool>().connections.put(env, permit, kind, connection);
+    permit.attachment::<KeptConnections>().put(env, permit, kind, connection);
 }
 
 /// Says for how long a suspend or a move is to wait for the response that has this `head`.
@@ -152,6 +155,21 @@ struct Visit<'a> {
     recipient: Option<&'a dyn Recipient>,
 }
 
+/// Waits for the request's turn at the guest, and gives the head to send. That may have to wait for the
+/// bucket, so it is made before the request takes a place.
+async fn await_turn(
+    Visit { ingress, request, deadline, .. }: Visit<'_>,
+    permit: Permit,
+) -> Result<(Bytes, Permit, QueueTicket), RouteError> {
+    let mut head = head_for_guest(ingress, request, &permit, deadline).await?;
+    let (node, made_for) = (&ingress.node, (permit.life(), permit.epoch()));
+    let (permit, ticket) = node.await_turn(&request.machine, permit, lane_of(request)).await?;
+    if made_for != (permit.life(), permit.epoch()) {
+        head = head_for_guest(ingress, request, &permit, deadline).await?;
+    }
+    Ok((head, permit, ticket))
+}
+
 /// A request's head, with its machine's environment if it takes that.
 async fn head_for_guest(
     ingress: &Ingress,
@@ -171,14 +189,12 @@ async fn head_for_guest(
 /// for all that the connection has read.
 async fn send_request(
     Visit { ingress, request, body, deadline, receipt, recipient }: Visit<'_>,
+    head: &Bytes,
     permit: &Permit,
+    ticket: &mut QueueTicket,
     needs_new: bool,
 ) -> Result<Result<(GuestConnection, Head), Setback>, RouteError> {
-    let head = head_for_guest(ingress, request, permit, deadline).await?;
-    let (env, pool) = (&ingress.env, permit.attachment::<GuestPool>());
-    let lane = pool.lane(request, permit.standing());
-    let admitted = lane.admit(env, permit, request.port, deadline).await;
-    let mut ticket = admitted.map_err(RouteError::Failed)?;
+    let (env, connections) = (&ingress.env, permit.attachment::<KeptConnections>());
     let kind = Kind::of(request, permit);
     loop {
         if permit.standing() == Standing::Stranger && permit.guest().is_crowded() {
@@ -187,7 +203,7 @@ async fn send_request(
                 "too many connections".into(),
             )));
         }
-        let taking = env.timeout_at(deadline, pool.connections.take(env, permit, kind, needs_new));
+        let taking = env.timeout_at(deadline, connections.take(env, permit, kind, needs_new));
         let (mut connection, is_new) = match taking.await.map_err(|_| too_late())? {
             Ok(taken) => taken,
             Err(error @ GuestError::NoSuchPort(_)) if request.framing == Framing::Tunnel => {
@@ -219,9 +235,9 @@ async fn send_request(
             // This host is well, so these must not look like its own failure to answer.
             () = permit.made_private() => return Err(RouteError::Failed(grant::ended())),
             () = permit.expired(&is_unread) => return Err(interrupted("the guest did not answer in time, and may be waiting for the bucket")),
-            () = lane.evicted(permit) => return Err(interrupted("the guest's volume is waiting for the bucket")),
+            () = permit.evicted(ticket) => return Err(interrupted("the guest's volume is waiting for the bucket")),
             never = send_receipt(env, receipt, deadline, &is_unread) => match never {},
-            never = pool.connections.make_way(env, opened), if is_new && kind.is_private() => match never {},
+            never = connections.make_way(env, opened), if is_new && kind.is_private() => match never {},
         };
         if !matches!(outcome, Err(Failure::NotDelivered | Failure::Unanswered)) {
             ticket.mark_answered();

@@ -187,6 +187,12 @@ impl Connection {
         self.socket.lock().as_ref().is_none_or(|(stream, _)| stream.peer_addr().is_err())
     }
 
+    /// Whether the client has shut down its sending half, though some of its input may be unread.
+    pub fn has_input_ended(&self) -> bool {
+        const TCP_CLOSE_WAIT: u8 = 8;
+        self.with_socket(tcp_info).flatten().is_some_and(|it| it.tcpi_state == TCP_CLOSE_WAIT)
+    }
+
     /// Whether the kernel has something for the client that is unsent or unacknowledged.
     pub fn is_delivering(&self) -> bool {
         let info = self.with_socket(tcp_info).flatten();

@@ -1,16 +1,12 @@
-//! The requests that wait in the host for a guest: which goes next, and which are refused.
+//! The requests that wait in the host for a guest, and which of them goes next.
 //!
-//! Here a request's deadline still counts, and one whose client has gone is simply dropped. So a guest is
-//! given only what its [limit](super::guest_limit) has room for, and never more than a bound.
+//! Here a request's deadline still counts, and one whose client has gone is simply dropped. So each server of a guest
+//! is given only what its [limit](super::guest_limit) has room for, and each [`Lane`] never more than its bound.
 //!
-//! A request is refused as soon as the pace of its queue shows that its turn would come too late. A queue
-//! that has hardly moved shows nothing, since the guest may be holding long polls that will all end together.
-//!
-//! Requests go in order, unless their clients are less patient than the deadline. Once one has given up, the newest
-//! goes first. Otherwise each would reach the guest just as its client left. That lasts only while clients keep
-//! giving up, since a queue may never be empty, and its oldest requests would starve.
+//! Requests go in order of their deadlines, and one is refused only when its time is up. In a queue that is longer than its
+//! clients' patience, each would then reach the guest just as its client left. So whoever leaves unserved gives turns to the newest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,12 +14,25 @@ use parking_lot::Mutex;
 use roost_types::{Code, Env, Instant, Result};
 use tokio::sync::Notify;
 
-use super::guest_limit::{GuestActivity, GuestLimit};
-use crate::tuning::admission::{MAX_GUEST_SILENCE, PACE_TURNS, WORK_AHEAD};
+use super::guest_limit::{GuestLimit, Moment};
+use crate::tuning::admission::{
+    GUEST_LOOK_INTERVALS, MAX_GUEST_CONCURRENCY, TURNS_PER_HANG_UP, WORK_AHEAD,
+};
+
+/// What a guest is doing at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum GuestActivity {
+    /// None of its processors has work.
+    Idle,
+    /// The same, but it is waiting for a page of its memory or of a disk.
+    Reading,
+    /// It is running, or would be if it could.
+    Busy,
+}
 
 /// What a host can see of a guest's processors.
-pub trait GuestGauge: Sync {
-    /// How many it has. A guest that does not say has no limit but the bound.
+pub(crate) trait GuestGauge: Send + Sync {
+    /// How many it has. A guest that does not say has no limit but the bounds.
     fn cpus(&self) -> Option<u32>;
 
     /// The CPU time that it has used.
@@ -33,174 +42,249 @@ pub trait GuestGauge: Sync {
     fn activity(&self) -> GuestActivity;
 }
 
-/// The way into one guest for one kind of its requests.
-pub struct GuestQueue(Mutex<State>);
+/// One kind of a guest's requests. A long poll holds its place for as long as it likes, so kinds that must
+/// not shut each other out have lanes of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lane {
+    /// What tells it from the other lanes.
+    pub name: &'static str,
+    /// How many of its requests a guest may have, on all its ports, whether they compute or only wait.
+    pub bound: usize,
+}
 
-struct State {
-    /// How many more requests the guest may have, exempt or not, on all its ports.
-    free_places: usize,
-    arrivals: u64,
-    ports: BTreeMap<Option<u16>, PortQueue>,
+impl Lane {
+    /// The lane of the requests that a token has let in to a machine's own servers.
+    pub const SERVERS: Self = Self::named("servers");
+    pub(crate) const STRANGERS: Self = Self::named("strangers");
+
+    /// A lane with the usual bound.
+    pub const fn named(name: &'static str) -> Self {
+        Self { name, bound: MAX_GUEST_CONCURRENCY }
+    }
+}
+
+/// The way into one guest.
+pub(crate) struct GuestQueue {
+    env: Env,
+    guest: Arc<dyn GuestGauge>,
+    /// The guest's CPU time when it began to run.
+    first_cpu_time: Duration,
+    state: Mutex<State>,
 }
 
 #[derive(Default)]
-struct PortQueue {
+struct State {
+    arrivals: u64,
+    clock: GuestClock,
+    lanes: BTreeMap<Lane, LaneQueue>,
+}
+
+/// Keeps [`Moment::clock`].
+#[derive(Default)]
+struct GuestClock {
+    cpu_time: Duration,
+    read_at: Option<Instant>,
+    reading_time: Duration,
+    looked_at: Instant,
+}
+
+#[derive(Default)]
+struct LaneQueue {
+    inside: usize,
+    servers: BTreeMap<Option<u16>, ServerQueue>,
+    /// The requests that the guest has wait on this, oldest first.
+    eviction: Arc<Notify>,
+}
+
+/// A request's deadline, and its number.
+type Rank = (Instant, u64);
+
+#[derive(Default)]
+struct ServerQueue {
     limit: Option<GuestLimit>,
-    /// How many tickets there are for this port.
+    /// How many tickets there are for this server.
     tickets: usize,
-    /// The waiting requests by their numbers, which rise from the oldest. The oldest watches the guest.
-    waiting: VecDeque<(u64, Arc<Notify>)>,
-    /// When the latest of those had their turns, oldest first.
-    turns: VecDeque<Instant>,
-    is_newest_first: bool,
-    /// When requests go in order again, unless another client gives up.
-    in_order_from: Instant,
+    /// The first of these watches the guest.
+    waiting: BTreeMap<Rank, Arc<Notify>>,
+    /// How many of the next turns go to the newest request.
+    turns_for_newest: usize,
+    next_look: Instant,
+    look_interval: Duration,
 }
 
 /// One request's place in the queue, and then in the guest until its answer begins.
-pub struct QueueTicket<'a> {
-    queue: &'a GuestQueue,
-    env: &'a Env,
-    guest: &'a dyn GuestGauge,
+pub struct QueueTicket {
+    queue: Arc<GuestQueue>,
+    lane: Lane,
     port: Option<u16>,
-    number: u64,
-    arrived: Instant,
-    deadline: Instant,
-    is_refused: bool,
-    delivered: Option<Instant>,
+    rank: Rank,
+    called: Arc<Notify>,
     is_answered: bool,
 }
 
 impl GuestQueue {
-    /// For a guest that may have `bound` of these requests at once.
-    pub fn new(bound: usize) -> Self {
-        Self(State { free_places: bound, arrivals: 0, ports: BTreeMap::new() }.into())
+    pub fn new(env: Env, guest: Arc<dyn GuestGauge>, first_cpu_time: Duration) -> Arc<Self> {
+        Arc::new(Self { env, guest, first_cpu_time, state: Mutex::default() })
     }
 
-    /// Whether the guest has as many requests as its bound.
-    pub fn is_full(&self) -> bool {
-        self.0.lock().free_places == 0
-    }
-
-    /// Waits until the `guest` may be given a request for this `port`, unless that would be after `deadline`.
-    pub async fn admit<'a>(
-        &'a self,
-        env: &'a Env,
-        guest: &'a dyn GuestGauge,
-        port: Option<u16>,
-        deadline: Instant,
-    ) -> Result<QueueTicket<'a>> {
-        let called = Arc::new(Notify::new());
-        let number = self.0.lock().join(port, env.now(), guest, called.clone());
-        let (is_refused, delivered, is_answered) = Default::default();
-        let mut ticket = QueueTicket {
-            queue: self,
-            env,
-            guest,
-            port,
-            number,
-            arrived: env.now(),
-            deadline,
-            is_refused,
-            delivered,
-            is_answered,
-        };
-        while let Some(until) = ticket.step().inspect_err(|_| ticket.is_refused = true)? {
-            let _ = env.timeout_at(until, called.notified()).await;
+    /// Takes in a request for a `port`, which must reach the guest by its `deadline`.
+    pub fn join(self: &Arc<Self>, lane: Lane, port: Option<u16>, deadline: Instant) -> QueueTicket {
+        let State { arrivals, clock, lanes } = &mut *self.state.lock();
+        *arrivals += 1;
+        let (rank, called) = ((deadline, *arrivals), Arc::new(Notify::new()));
+        let queue = lanes.entry(lane).or_default();
+        if queue.servers.len() >= lane.bound && !queue.servers.contains_key(&port) {
+            queue.servers.retain(|_, server| server.tickets > 0);
         }
-        Ok(ticket)
+        let server = queue.servers.entry(port).or_insert_with(|| ServerQueue {
+            limit: self.guest.cpus().map(|cpus| GuestLimit::new(cpus, self.first_cpu_time)),
+            ..Default::default()
+        });
+        if let Some(limit) = server.limit.as_mut().filter(|_| server.waiting.is_empty()) {
+            limit.on_arrival(clock.read(self), || self.guest.activity() == GuestActivity::Idle);
+        }
+        server.tickets += 1;
+        server.waiting.insert(rank, called.clone());
+        queue.fill(lane, clock, self);
+        QueueTicket { queue: self.clone(), lane, port, rank, called, is_answered: false }
     }
 }
 
-impl State {
-    fn join(
-        &mut self,
-        port: Option<u16>,
-        now: Instant,
-        guest: &dyn GuestGauge,
-        called: Arc<Notify>,
-    ) -> u64 {
-        if !self.ports.contains_key(&port) {
-            self.ports.retain(|_, queue| queue.tickets > 0);
+impl GuestClock {
+    /// A quick server has many events between two ticks of the kernel's count, and is spared a reading for each.
+    fn read(&mut self, queue: &GuestQueue) -> Moment {
+        let at = queue.env.now();
+        if self.read_at.is_none_or(|then| at >= then + GUEST_LOOK_INTERVALS.start) {
+            (self.read_at, self.cpu_time) = (Some(at), self.cpu_time.max(queue.guest.cpu_time()));
         }
-        let limit = |cpus| GuestLimit::new(cpus, now, guest.cpu_time());
-        let new = || PortQueue { limit: guest.cpus().map(limit), ..Default::default() };
-        let queue = self.ports.entry(port).or_insert_with(new);
-        (self.arrivals, queue.tickets) = (self.arrivals + 1, queue.tickets + 1);
-        queue.waiting.push_back((self.arrivals, called));
-        self.arrivals
+        Moment { at, clock: self.cpu_time + self.reading_time }
     }
 
-    fn port(&mut self, port: Option<u16>) -> &mut PortQueue {
-        self.ports.get_mut(&port).expect("a queue outlasts its tickets")
-    }
-
-    /// Admits as many requests as the guest has room for. Ports take turns by their oldest requests.
-    fn fill(&mut self, now: Instant, guest: &dyn GuestGauge) {
-        while self.free_places > 0 {
-            let ready = self.ports.values_mut().filter(|it| it.is_ready(now));
-            let Some(queue) = ready.min_by_key(|it| it.waiting[0].0) else { return };
-            self.free_places -= 1;
-            queue.admit_next(now, guest);
+    /// A guest that waits for the bucket may be about to compute, so it is neither idle nor is its clock stopped.
+    fn look(&mut self, queue: &GuestQueue) -> (Moment, bool) {
+        let (activity, now) = (queue.guest.activity(), queue.env.now());
+        let passed = now - std::mem::replace(&mut self.looked_at, now);
+        if activity == GuestActivity::Reading {
+            self.reading_time += passed.min(GUEST_LOOK_INTERVALS.end);
         }
+        (self.read(queue), activity == GuestActivity::Idle)
     }
 }
 
-impl PortQueue {
-    fn is_ready(&self, now: Instant) -> bool {
-        !self.waiting.is_empty() && self.limit.as_ref().is_none_or(|it| it.has_room(now))
-    }
-
-    fn admit_next(&mut self, now: Instant, guest: &dyn GuestGauge) {
-        self.is_newest_first &= now < self.in_order_from;
-        let next = if self.is_newest_first { self.waiting.len() - 1 } else { 0 };
-        let (number, called) = self.waiting[next].clone();
-        self.limit.iter_mut().for_each(|it| it.admit(number, now, || guest.cpu_time()));
-        if self.turns.len() == PACE_TURNS.end {
-            self.turns.pop_front();
+impl LaneQueue {
+    /// Admits as many requests as the guest has room for. Servers take turns by their oldest requests.
+    fn fill(&mut self, lane: Lane, clock: &mut GuestClock, queue: &GuestQueue) {
+        let now = queue.env.now();
+        while self.inside < lane.bound {
+            let ready = self.servers.values_mut().filter_map(|it| Some((it.next_rank(now)?, it)));
+            let Some((_, server)) = ready.min_by_key(|(rank, _)| *rank) else { return };
+            let number = server.call_next();
+            server.limit.iter_mut().for_each(|it| it.on_admitted(number, clock.read(queue)));
+            self.inside += 1;
+            metrics::gauge!("roost_requests_in_guests").increment(1);
         }
-        self.turns.push_back(now);
-        self.remove(next);
-        called.notify_one();
     }
 
-    fn remove(&mut self, position: usize) {
-        self.waiting.remove(position);
-        match self.waiting.front() {
-            Some((_, oldest)) if position == 0 => oldest.notify_one(),
+    fn server(&mut self, port: Option<u16>) -> &mut ServerQueue {
+        self.servers.get_mut(&port).expect("a queue outlasts its tickets")
+    }
+}
+
+impl ServerQueue {
+    /// That of its oldest request, if the server has room.
+    fn next_rank(&self, now: Instant) -> Option<Rank> {
+        let (oldest, _) = self.waiting.first_key_value()?;
+        self.limit.as_ref().is_none_or(|it| it.has_room(now)).then_some(*oldest)
+    }
+
+    fn call_next(&mut self) -> u64 {
+        let mut ranks = self.waiting.keys();
+        let next = if self.turns_for_newest > 0 { ranks.next_back() } else { ranks.next() };
+        let rank = *next.expect("a request is waiting");
+        self.turns_for_newest = self.turns_for_newest.saturating_sub(1);
+        self.remove(rank).notify_one();
+        rank.1
+    }
+
+    fn remove(&mut self, rank: Rank) -> Arc<Notify> {
+        let called = self.waiting.remove(&rank).expect("it is waiting");
+        match self.waiting.first_key_value() {
+            Some((first, watcher)) if *first > rank => watcher.notify_one(),
             Some(_) => {}
-            None => {
-                self.turns.clear();
-                self.is_newest_first = false;
-            }
+            None => self.turns_for_newest = 0,
         }
+        called
     }
 
-    fn position(&self, number: u64) -> Option<usize> {
-        self.waiting.binary_search_by_key(&number, |(number, _)| *number).ok()
-    }
-
-    /// The mean time between turns. The longest is left out, since the guest may have been starting
-    /// or paused for a flush.
-    fn pace(&self) -> Option<Duration> {
-        let gaps = || self.turns.iter().zip(self.turns.iter().skip(1)).map(|(&a, &b)| b - a);
-        let longest = gaps().max().filter(|_| self.turns.len() >= PACE_TURNS.start)?;
-        Some((gaps().sum::<Duration>() - longest) / (self.turns.len() as u32 - 2))
-    }
-
-    /// The soonest that the request at this `position` can expect its turn.
-    fn wait_at(&self, position: usize) -> Option<Duration> {
-        let turns = if self.is_newest_first { self.waiting.len() - position } else { position + 1 };
-        self.pace().map(|pace| pace * turns as u32)
+    /// Looks at the guest if that is due. The looks get rarer while it stays busy.
+    fn watch(&mut self, clock: &mut GuestClock, queue: &GuestQueue) {
+        let Some(limit) = self.limit.as_mut().filter(|_| queue.env.now() >= self.next_look) else {
+            return;
+        };
+        let ((now, is_idle), intervals) = (clock.look(queue), GUEST_LOOK_INTERVALS);
+        limit.on_look(now, is_idle);
+        let wanted = if is_idle { Duration::ZERO } else { 2 * self.look_interval };
+        let is_worth_it = !is_idle || limit.has_room(now.at) || limit.has_delivered();
+        self.look_interval =
+            if is_worth_it { wanted.clamp(intervals.start, intervals.end) } else { intervals.end };
+        self.next_look = now.at + self.look_interval;
     }
 }
 
-impl QueueTicket<'_> {
+impl QueueTicket {
+    /// Whether the request has yet to get its turn.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.with_lane(|lane, _| lane.server(self.port).waiting.contains_key(&self.rank))
+    }
+
+    /// Waits until the guest may be given the request, unless that would leave it no time to get there.
+    pub(crate) async fn turn(&self) -> Result<()> {
+        let (env, last_moment) = (&self.queue.env, self.last_moment());
+        while let Some(next_look) = self.with_lane(|lane, clock| self.step(lane, clock)) {
+            if env.now() >= last_moment {
+                metrics::counter!("roost_requests_shed_total").increment(1);
+                return Err(Code::Overloaded.because("the guest is busy with other requests"));
+            }
+            let _ = env.timeout_at(next_look.min(last_moment), self.called.notified()).await;
+        }
+        Ok(())
+    }
+
+    /// Says when the request is next to look at the guest, unless it has been admitted.
+    fn step(&self, lane: &mut LaneQueue, clock: &mut GuestClock) -> Option<Instant> {
+        let (has_places, server) = (lane.inside < self.lane.bound, lane.server(self.port));
+        server.waiting.get(&self.rank)?;
+        if server.limit.is_none() || server.waiting.keys().next() != Some(&self.rank) {
+            return Some(self.rank.0);
+        }
+        if !has_places {
+            return Some(self.queue.env.now() + GUEST_LOOK_INTERVALS.end);
+        }
+        server.watch(clock, &self.queue);
+        let next_look = server.next_look;
+        lane.fill(self.lane, clock, &self.queue);
+        lane.server(self.port).waiting.contains_key(&self.rank).then_some(next_look)
+    }
+
+    fn last_moment(&self) -> Instant {
+        self.rank.0 - WORK_AHEAD
+    }
+
+    /// Tells the oldest request in the guest to make room, if the lane is full.
+    pub(crate) fn evict_oldest(&self) {
+        self.with_lane(|lane, _| (lane.inside >= self.lane.bound).then(|| lane.eviction.notify_one()));
+    }
+
+    /// Completes when this request is told so.
+    pub(crate) async fn eviction(&self) {
+        self.with_lane(|lane, _| lane.eviction.clone()).notified().await;
+    }
+
     /// Says that the request now has its connection to the guest.
-    pub fn mark_delivered(&mut self) {
-        self.delivered = Some(self.env.now());
-        let mut state = self.queue.0.lock();
-        state.port(self.port).limit.iter_mut().for_each(|it| it.on_delivered(self.number));
+    pub fn mark_delivered(&self) {
+        self.with_lane(|lane, _| {
+            lane.server(self.port).limit.iter_mut().for_each(|it| it.on_delivered(self.rank.1));
+        });
     }
 
     /// Says that the guest is done with the request. Without this, it is taken to work on.
@@ -208,55 +292,39 @@ impl QueueTicket<'_> {
         self.is_answered = true;
     }
 
-    /// Says until when to wait, unless the request has been admitted.
-    fn step(&self) -> Result<Option<Instant>> {
-        let (mut state, now, deadline) = (self.queue.0.lock(), self.env.now(), self.deadline);
-        state.fill(now, self.guest);
-        let has_places = state.free_places > 0;
-        let queue = state.port(self.port);
-        let Some(position) = queue.position(self.number) else { return Ok(None) };
-        if now >= deadline {
-            return Err(Code::Overloaded.because("the guest is busy with other requests"));
-        }
-        if queue.wait_at(position).is_some_and(|wait| now + wait + WORK_AHEAD > deadline) {
-            metrics::counter!("roost_requests_shed_total").increment(1);
-            let why = "the guest has more requests than it can take in time";
-            return Err(Code::Overloaded.because(why));
-        }
-        let mut until = deadline.min(now + WORK_AHEAD);
-        if let Some(limit) = queue.limit.as_mut().filter(|_| position == 0 && has_places) {
-            if now >= limit.next_look() {
-                limit.on_look(now, self.guest.activity(), self.guest.cpu_time());
-            }
-            until = until.min(limit.next_look());
-            state.fill(now, self.guest);
-        }
-        Ok(Some(until))
+    fn with_lane<T>(&self, act: impl FnOnce(&mut LaneQueue, &mut GuestClock) -> T) -> T {
+        let State { clock, lanes, .. } = &mut *self.queue.state.lock();
+        act(lanes.get_mut(&self.lane).expect("a lane is never removed"), clock)
     }
 }
 
-impl Drop for QueueTicket<'_> {
+impl Drop for QueueTicket {
     fn drop(&mut self) {
-        let (mut state, now) = (self.queue.0.lock(), self.env.now());
-        let queue = state.port(self.port);
-        queue.tickets -= 1;
-        if let Some(position) = queue.position(self.number) {
-            if !self.is_refused && now + WORK_AHEAD < self.deadline {
-                let patience = MAX_GUEST_SILENCE.min(now - self.arrived);
-                queue.in_order_from = queue.in_order_from.max(now + patience);
-                queue.is_newest_first = true;
+        self.with_lane(|lane, clock| {
+            let server = lane.server(self.port);
+            server.tickets -= 1;
+            if server.waiting.contains_key(&self.rank) {
+                // If a refusal gave more than its own turn away, it would make others late, and those still others.
+                let is_refused = self.queue.env.now() >= self.last_moment();
+                let turns = server.turns_for_newest + if is_refused { 1 } else { TURNS_PER_HANG_UP };
+                server.turns_for_newest = turns.min(TURNS_PER_HANG_UP.pow(2));
+                return drop(server.remove(self.rank));
             }
-            return queue.remove(position);
-        }
-        match (&mut queue.limit, self.delivered.filter(|_| self.is_answered)) {
-            (Some(limit), Some(delivered)) => {
-                limit.on_answered(self.number, now, now - delivered, || self.guest.cpu_time())
+            if let Some(limit) = &mut server.limit {
+                match self.is_answered {
+                    true => limit.on_answered(self.rank.1, clock.read(&self.queue)),
+                    false => limit.on_dropped(self.rank.1),
+                }
+                // A guest that has run dry is about to be idle, and must not be left so.
+                if !limit.has_delivered() && let Some(watcher) = server.waiting.values().next() {
+                    (server.next_look, server.look_interval) = Default::default();
+                    watcher.notify_one();
+                }
             }
-            (Some(limit), None) => limit.on_dropped(self.number),
-            (None, _) => {}
-        }
-        state.free_places += 1;
-        state.fill(now, self.guest);
+            lane.inside -= 1;
+            metrics::gauge!("roost_requests_in_guests").decrement(1);
+            lane.fill(self.lane, clock, &self.queue);
+        });
     }
 }
 

@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -17,7 +18,7 @@ use http_body::{Body as _, Frame, SizeHint};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, Sleep};
+use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -28,7 +29,7 @@ use super::remainder::Remainder;
 use crate::body::{Body, is_open_ended, keep_until_end};
 use crate::connection::{BufferAccount, Connection};
 use crate::guessing;
-use crate::tuning::{HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
+use crate::tuning::{FIRST_RESET_CHECK_AFTER, HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
 
 /// How far a connection's current request in HTTP/1 has got.
 #[derive(Default)]
@@ -237,16 +238,14 @@ pub struct HalfClosable<I> {
     spoke_at: Option<Instant>,
     /// Whether the last write or flush found no room.
     is_backed_up: bool,
-    ended: Option<Ended>,
+    /// Once the input has ended, when to look next whether that should be reported.
+    ended: Option<Pin<Box<Sleep>>>,
+    /// When to find out whether a client whose input has ended, and that still has no response, is there.
+    probe_at: Option<Instant>,
+    /// When to look next whether a client that has no response has gone, and the time since the last look.
+    watch: Option<(Pin<Box<Sleep>>, Duration)>,
     /// Whether the first byte of the next response has been sent ahead of the rest.
     is_a_byte_ahead: bool,
-}
-
-struct Ended {
-    /// When to look next whether the end should be reported.
-    timer: Pin<Box<Sleep>>,
-    /// When to find out whether a client that still has no response is there.
-    probe_at: Instant,
 }
 
 impl<I: AsyncWrite + Unpin> HalfClosable<I> {
@@ -256,8 +255,8 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         account: Arc<BufferAccount>,
         exchange: Arc<Exchange>,
     ) -> Self {
-        let (spoke_at, is_backed_up, ended, is_a_byte_ahead) = Default::default();
-        Self { io, connection, account, exchange, spoke_at, is_backed_up, ended, is_a_byte_ahead }
+        let (spoke_at, is_backed_up, ended, probe_at, watch, is_a_byte_ahead) = Default::default();
+        Self { io, connection, account, exchange, spoke_at, is_backed_up, ended, probe_at, watch, is_a_byte_ahead }
     }
 
     /// Completes when the end of the input is to be reported.
@@ -276,25 +275,57 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         if is_cut_short && stage == Stage::Unanswered && !self.is_backed_up {
             return Poll::Ready(Ok(()));
         }
-        // An end that comes well after the request is most often that of a client that gives up.
-        let is_prompt = self.spoke_at.is_some_and(|at| now - at < HALF_CLOSE_FOLLOWS_WITHIN);
-        let ended = self.ended.get_or_insert_with(|| Ended {
-            timer: Box::pin(tokio::time::sleep(HALF_CLOSE_TIMEOUT)),
-            probe_at: if is_prompt { now + HALF_CLOSE_PROBE_AFTER } else { now },
-        });
-        while ended.timer.as_mut().poll(cx).is_ready() {
+        self.note_end(now, HALF_CLOSE_FOLLOWS_WITHIN);
+        let timer = self.ended.get_or_insert_with(|| Box::pin(sleep(HALF_CLOSE_TIMEOUT)));
+        while timer.as_mut().poll(cx).is_ready() {
             let is_owed = stage != Stage::Idle && !is_cut_short;
             if !(is_owed || self.is_backed_up) || self.connection.is_reset() {
                 return Poll::Ready(Ok(()));
             }
-            let may_probe = stage == Stage::Unanswered && !self.is_backed_up;
-            if may_probe && now >= ended.probe_at && !self.is_a_byte_ahead {
-                // Every response in HTTP/1 begins with this.
-                self.is_a_byte_ahead = Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready();
-            }
-            ended.timer.as_mut().reset(now + HALF_CLOSE_TIMEOUT);
+            timer.as_mut().reset(now + HALF_CLOSE_TIMEOUT);
         }
         Poll::Pending
+    }
+
+    /// An end that is found later than `soon` after the request is most often that of a client that gives up.
+    fn note_end(&mut self, now: Instant, soon: Duration) {
+        let is_prompt = self.spoke_at.is_some_and(|at| now - at < soon);
+        self.probe_at.get_or_insert(if is_prompt { now + HALF_CLOSE_PROBE_AFTER } else { now });
+    }
+
+    /// Fails once a client that has no response yet has gone, so that no guest is given its request. Call it
+    /// only when all that has been written is flushed.
+    fn watch_for_departure(&mut self, cx: &mut Context) -> io::Result<()> {
+        // hyper does not read the socket, and so sees neither a close nor a reset, while a body waits for its reader.
+        let Exchange { stage, bodies, reading, .. } = &*self.exchange;
+        let is_deaf = !bodies.is_empty() && *reading.lock() != Reading::Waiting;
+        if *stage.lock() != Stage::Unanswered || !is_deaf && self.probe_at.is_none() {
+            self.watch = None;
+            return Ok(());
+        }
+        let (now, usual) = (Instant::now(), HALF_CLOSE_FOLLOWS_WITHIN);
+        let (mut timer, mut interval) =
+            self.watch.take().unwrap_or_else(|| (Box::pin(sleep(usual)), usual));
+        loop {
+            if !self.is_a_byte_ahead && self.probe_at.is_some_and(|at| now >= at) {
+                // Every response in HTTP/1 begins with this. A client that has closed answers it with a reset.
+                self.is_a_byte_ahead = Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready();
+                interval = FIRST_RESET_CHECK_AFTER;
+                timer.as_mut().reset(now + interval);
+            }
+            if timer.as_mut().poll(cx).is_pending() {
+                self.watch = Some((timer, interval));
+                return Ok(());
+            }
+            if self.connection.is_reset() {
+                return Err(io::ErrorKind::ConnectionReset.into());
+            }
+            if self.connection.has_input_ended() {
+                self.note_end(now, 2 * usual);
+            }
+            interval = if self.probe_at.is_some() { HALF_CLOSE_TIMEOUT.min(2 * interval) } else { usual };
+            timer.as_mut().reset(now + interval);
+        }
     }
 }
 
@@ -333,7 +364,7 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
         }
         let written = Pin::new(&mut self.io).poll_write_vectored(cx, slices);
         (self.spoke_at, self.is_backed_up) = (None, written.is_pending());
-        if let Some(Ended { timer, .. }) = &mut self.ended {
+        if let Some(timer) = &mut self.ended {
             timer.as_mut().reset(Instant::now() + HALF_CLOSE_TIMEOUT);
         }
         written
@@ -347,6 +378,7 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
         let flushed = Pin::new(&mut self.io).poll_flush(cx);
         self.is_backed_up = flushed.is_pending();
         ready!(flushed)?;
+        self.watch_for_departure(cx)?;
         let Exchange { is_last, stage, bodies, .. } = &*self.exchange;
         if is_last.load(Relaxed) && *stage.lock() == Stage::Idle && !bodies.is_empty() {
             ready!(Pin::new(&mut self.io).poll_shutdown(cx))?;
@@ -361,108 +393,4 @@ impl<I: AsyncWrite + Unpin> AsyncWrite for HalfClosable<I> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::future::pending;
-    use std::time::Duration;
-
-    use futures::{StreamExt, TryStreamExt, stream};
-    use http_body_util::{BodyExt, StreamBody};
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
-    use tokio::net::{TcpListener, TcpStream};
-    use tokio::time::sleep;
-
-    use super::*;
-    use crate::body::{boxed, whole};
-    use crate::connection::{Connections, RECEIVE_BUFFERS, SEND_BUFFERS};
-    use crate::{Meter, protocols};
-
-    /// Sends `rest` of a request, and ends the input after `pause`. The server takes a second to
-    /// say whether the body was whole. Returns that, and how long it took from the end.
-    async fn upload(rest: &str, pause: Duration) -> (bool, Duration) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
-        let (socket, exchange) = (Connections::new(1).admit(socket), Arc::<Exchange>::default());
-        let server = HalfClosable::new(server, socket, account.clone(), exchange.clone());
-        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
-        let respond = move |request| {
-            let (owed, account) = (exchange.begin(), account.clone());
-            let body = tokio::spawn(ClientBody::wrap(request, Some(&owed)).into_body().collect());
-            async move {
-                let text = body.await.unwrap().map_or("broken", |_| "whole");
-                sleep(Duration::from_secs(1)).await;
-                Ok(account.track(owed.until_end_of(Response::new(whole(text)), Stage::Streaming)))
-            }
-        };
-        tokio::spawn(protocols::serve(server, meter, Default::default, respond, pending()));
-        let request = format!("PUT / HTTP/1.1\r\nconnection: close\r\n{rest}");
-        client.write_all(request.as_bytes()).await.unwrap();
-        if !pause.is_zero() {
-            sleep(pause).await;
-        }
-        client.shutdown().await.unwrap();
-        let (ended, mut answer) = (Instant::now(), String::new());
-        client.read_to_string(&mut answer).await.unwrap();
-        assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
-        (answer.ends_with("whole"), ended.elapsed())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_body_that_is_cut_short_fails_at_once_and_a_whole_one_is_answered() {
-        for (rest, is_whole) in [
-            ("content-length: 2\r\n\r\n", false),
-            ("content-length: 2\r\n\r\nx", false),
-            ("content-length: 2\r\n\r\nxy", true),
-            ("transfer-encoding: chunked\r\n\r\n1\r\nx\r\n1\r\ny\r\n", false),
-            ("transfer-encoding: chunked\r\n\r\n1\r\nx\r\n1\r\ny\r\n0\r\n\r\n", true),
-        ] {
-            for pause_ms in [0, 500] {
-                let (was_whole, took) = upload(rest, Duration::from_millis(pause_ms)).await;
-                assert_eq!(was_whole, is_whole, "{rest:?}");
-                assert!(took < HALF_CLOSE_TIMEOUT, "{rest:?} took {took:?}");
-            }
-        }
-    }
-
-    /// What follows the first piece of a quiet stream, if the client shuts down its sending half.
-    async fn rest_of_stream(version: &str, last: Result<&'static str, &'static str>) -> String {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let ((mut client, server), account) = (duplex(4096), SEND_BUFFERS.open_account());
-        let (socket, exchange) = (Connections::new(1).admit(socket), Arc::<Exchange>::default());
-        let server = HalfClosable::new(server, socket, account.clone(), exchange.clone());
-        let meter = Meter::new(&RECEIVE_BUFFERS.open_account(), account.clone());
-        let respond = move |request| {
-            let late = stream::once(sleep(100 * HALF_CLOSE_TIMEOUT)).map(move |()| last);
-            let pieces = stream::iter([Ok("half")]).chain(late);
-            let body = boxed(StreamBody::new(pieces.map_ok(|it| Frame::data(Bytes::from(it)))));
-            let response =
-                exchange.begin().until_end_of(Response::new(body), Stage::of_stream(&request));
-            std::future::ready(Ok(account.track(response)))
-        };
-        tokio::spawn(protocols::serve(server, meter, Default::default, respond, pending()));
-        client.write_all(format!("GET / HTTP/{version}\r\n\r\n").as_bytes()).await.unwrap();
-        sleep(Duration::from_secs(1)).await;
-        client.shutdown().await.unwrap();
-        let mut answer = String::new();
-        client.read_to_string(&mut answer).await.unwrap();
-        answer.split_once("half").unwrap().1.into()
-    }
-
-    /// A proxy may turn a reset into an orderly close, so the bytes alone must show it.
-    #[tokio::test(start_paused = true)]
-    async fn a_stream_that_breaks_after_a_half_close_has_nothing_like_a_last_chunk() {
-        assert_eq!(rest_of_stream("1.1", Err("broken")).await, "\r\n");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_client_of_http_1_0_that_shuts_down_during_a_quiet_stream_gets_the_rest() {
-        assert_eq!(rest_of_stream("1.0", Ok("rest")).await, "rest");
-    }
-
-    /// A close sends the same FIN, and a quiet stream has no harmless byte with which to tell the two apart.
-    #[tokio::test(start_paused = true)]
-    async fn a_stream_in_chunks_is_visibly_broken_off_when_its_client_shuts_down() {
-        assert_eq!(rest_of_stream("1.1", Ok("rest")).await, "\r\n");
-    }
-}
+mod tests;
