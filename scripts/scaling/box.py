@@ -94,6 +94,7 @@ class Box:
         flags = [f"--names={','.join(fleet.everyone)}", f"--count={len(fleet.everyone)}", "--keep"]
         flags += [f"--buckets={len(fleet.buckets)}", f"--generators={len(fleet.generators)}"]
         flags += [f"--phases={args.phases}", f"--demand={args.demand}", *job.fleet_flags(args)]
+        flags += [f"--within-s={args.within_s}"] if args.within_s else []
         jobs, logs = {}, {me: args.dir / f"{me}.log" for me in fleet.everyone}
         for index, me in enumerate(fleet.everyone):
             command = ["nsenter", f"--net=/run/netns/{me}", sys.executable, sys.argv[0], "job", *flags]

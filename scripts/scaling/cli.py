@@ -114,6 +114,7 @@ def main():
     flag("--scratch", type=absolute, required=True, help="a new directory, for data and whole logs")
     flag("--phases", default="proof", help=phases)
     flag("--demand", choices=targets.LEVELS, default="targets", help="fail on a miss up to this level")
+    flag("--within-s", type=int, help="shorten the schedule so that the job, with its set-up, ends within this")
     flag("--keep", action="store_true", help="leave the programs and their data, for `stop` to remove")
     fleet_flags(flag, 400, 450)
 
@@ -147,6 +148,7 @@ def main():
     flag("--scratch", type=absolute, default=tempfile.gettempdir(), help="where the data goes")
     flag("--phases", default="table", help=phases)
     flag("--demand", choices=targets.LEVELS, default="limits", help="fail on a miss up to this level")
+    flag("--within-s", type=int, help="as for `job`")
     flag("--however-small", action="store_true", help="run even if this computer seems too small")
     fleet_flags(flag, 40, 100)
 

@@ -1,7 +1,6 @@
 """The role of a computer with hosts."""
 
 import collections
-import concurrent.futures
 import contextlib
 import os
 import random
@@ -17,13 +16,20 @@ from pathlib import Path
 from . import network, notices, processes
 from .fleet import FIRST_PEER_PORT, FIRST_PORT, get, resolve, urls
 from .processes import Program
-from .role import PATIENCE_S, Role
+from .role import LOG_BYTES, PATIENCE_S, Role
 from .roll import Roll
 
 # Histograms are most of the text, and the generators measure waits better.
 SERIES = re.compile(r"^((?:roost|process)_\w+(?<!_seconds_bucket)(?:{.*})?) (\S+)$", re.MULTILINE)
 # The counters whose every rise is kept with the name of its host.
 NOTABLE = re.compile(r"leases_|lease_lapses|guests_lost|resign|reclaim|stalls")
+# After a rise of one of these the end of the host's log is kept, so many times for each host and phase.
+ALARMING = re.compile(r"leases_lost|lease_lapses|guests_lost|resign")
+EXCERPTS, EXCERPT_LINES = 2, 25
+# The lines that a host writes for each call and for each machine are left out of those.
+ROUTINE = re.compile(r"roost::audit|took over")
+# The counters, and the totals of the histograms.
+RISING = re.compile(r"_(total|sum|count)\b")
 # The caches may take this share of the disk that is free at first.
 CACHE_SHARE, MOST_CACHE_MIB = 0.75, 4096
 DEFAULT_SLOTS = 1000
@@ -39,7 +45,8 @@ class Hosts(Role):
         self.programs, self.loops = list(self.hosts.values()), Program(self.scratch, "loops")
         # The lock is for the hosts that are meant to be down, which the sampler must not restart.
         self.down, self.lock, self.totals = set(), threading.Lock(), {}
-        self.results |= {"notable": [], "left_in_s": []}
+        self.results |= {"mine": list(mine), "notable": [], "restarts": [], "withheld": [], "excerpts": []}
+        self.results["earlier"], self.excerpted = collections.Counter(), collections.Counter()
         self.roll, self.withholding = Roll(self.fleet, self.args.me), None
         if self.phases:
             pages = {"/roll": lambda: self.roll.progress, "/withheld": self.lately_withheld}
@@ -124,9 +131,10 @@ class Hosts(Role):
             for program in victims.values():
                 program.signal(signal.SIGKILL)
         elif phase.kind == "roll":
-            def restart(hosts):
-                with concurrent.futures.ThreadPoolExecutor(len(hosts)) as pool:
-                    list(pool.map(lambda host: self.restart(phase, host), hosts))
+            def restart(hosts, had_settled):
+                each = [threading.Thread(target=self.restart, args=(phase, it, had_settled), daemon=True) for it in hosts]
+                for step in (threading.Thread.start, threading.Thread.join):
+                    list(map(step, each))
 
             threading.Thread(target=self.roll.run, args=(phase, restart), daemon=True).start()
         elif phase.kind == "slow" and victims:
@@ -161,28 +169,41 @@ class Hosts(Role):
         """As a hypervisor does. Meanwhile this kernel acknowledges nothing to the other hosts."""
         others = [f"to {resolve(it)}" for it in self.fleet.computers if it != self.args.me]
 
-        def pause(name):
-            return self.is_released.wait(phase.settings[name] / 1e3 * random.uniform(0.5, 1.5))
+        def span_s(name):
+            return phase.settings[name] / 1e3 * random.uniform(0.5, 1.5)
 
-        while not pause("runs-ms"):
+        began, stopped_s = time.monotonic(), 0
+        # Thousands of guests take long to signal, so that is done while their hosts are stopped.
+        while not self.is_released.wait(span_s("runs-ms")):
+            hosts, guests, stopped_at = list(filter(None, (it.pid() for it in self.programs))), [], time.monotonic()
             try:
+                processes.send(hosts, signal.SIGSTOP)
                 network.drop(others)
-                processes.freeze(self.programs)
-                pause("withheld-ms")
+                guests = [guest for host in hosts for guest in processes.descendants(host)]
+                processes.send(guests, signal.SIGSTOP)
+                self.is_released.wait(stopped_at + span_s("withheld-ms") - time.monotonic())
             finally:
-                network.heal()
-                processes.send(processes.families(self.programs), signal.SIGCONT)
+                processes.send(guests, signal.SIGCONT)
+                try:
+                    network.heal()
+                finally:
+                    processes.send(hosts, signal.SIGCONT)
+            stopped_s += time.monotonic() - stopped_at
+        self.results["withheld"].append([phase.at, round(stopped_s / (time.monotonic() - began), 2)])
 
-    def restart(self, phase, host):
-        began = time.time()
+    def restart(self, phase, host, had_settled):
+        """A step that is not reached stays None."""
+        times = {"phase": phase.at, "stopped": round(time.time(), 1), "exited": None, "ready": None}
+        self.results["restarts"].append([phase.at, story := {"host": host, "had_settled": had_settled, **times}])
         with self.lock:
             self.down.add(host)
         self.hosts[host].signal(signal.SIGTERM)
         if not processes.wait_until(lambda: not self.hosts[host].pid(), PATIENCE_S):
             return self.trouble(f"host-{host} did not leave")
-        self.results["left_in_s"].append([phase.at, round(time.time() - began, 1)])
+        story["exited"] = round(time.time(), 1)
         self.start([host])
-        processes.wait_until(lambda: get(self.fleet.address(host), "/healthz"), PATIENCE_S, 0.2)
+        if processes.wait_until(lambda: get(self.fleet.address(host), "/healthz"), PATIENCE_S, 0.2):
+            story["ready"] = round(time.time(), 1)
 
     def wipe(self, hosts):
         """Deleting gigabytes takes seconds, which are not the fleet's."""
@@ -215,27 +236,36 @@ class Hosts(Role):
         self.start(ended)
         pids = [self.hosts[host].pid() for host in running]
         readings = self.pool.map(read_metrics, map(self.fleet.slot, running))
-        counters, gossip, gauges = collections.Counter(), {}, []
+        counters, gossip, states, readable = collections.Counter(), {}, {}, []
         for host, pid, values in zip(running, pids, readings):
             if values and pid == self.hosts[host].pid():
                 rises = self.rises(host, values)
                 counters.update(rises)
                 gossip[host] = rises.get("roost_gossip_sent_bytes_total", 0)
-                gauges.append(values)
+                states[host] = [int(values.get(name, 0)) for name in ("roost_ready", "roost_machines")]
+                readable.append(values)
         return {
-            "counters": {name: round(rise, 2) for name, rise in counters.items()},
+            "counters": {name: round(rise, 3) for name, rise in counters.items()},
             "gossip": gossip,
+            "states": states,
             "peak_mb": max(map(take_peak_mb, pids), default=0),
-            **summarise(gauges),
+            **summarise(readable),
         }
 
     def rises(self, host, values):
         """A host that this role started counts from zero, and any other from its first sample."""
+        if host not in self.totals:
+            self.results["earlier"].update({name: it for name, it in values.items() if it and NOTABLE.search(name)})
         before, self.totals[host] = self.totals.get(host, values), values
-        rises = {name: it - before.get(name, 0) for name, it in values.items() if "_total" in name}
+        rises = {name: it - before.get(name, 0) for name, it in values.items() if RISING.search(name)}
         rises = {name: int(it) if it % 1 == 0 else it for name, it in rises.items() if it > 0}
         if notable := {name: rise for name, rise in rises.items() if NOTABLE.search(name)}:
             self.results["notable"].append([round(time.time()), host, notable])
+            turn = host, self.phase_before(time.time())
+            if any(map(ALARMING.search, notable)) and self.excerpted[turn] < EXCERPTS:
+                self.excerpted[turn] += 1
+                lines = [it[:300] for it in self.hosts[host].tail(LOG_BYTES).splitlines()[1:] if not ROUTINE.search(it)]
+                self.results["excerpts"].append([round(time.time()), host, "\n".join(lines[-EXCERPT_LINES:])])
         return rises
 
 
@@ -267,9 +297,13 @@ def take_peak_mb(pid):
     return 0
 
 
+def gauges(scratch: Path) -> dict[str, int]:
+    return summarise([it for it in map(read_metrics, range(len(list(scratch.glob("host-*.pid"))))) if it])
+
+
 def status(scratch):
     programs = [Program(scratch, path.stem) for path in scratch.glob("host-*.pid")]
-    figures = summarise([it for it in map(read_metrics, range(len(programs))) if it])
+    figures = gauges(scratch)
     ended = [f"; {it.name} has ended: {it.last_words()}" for it in programs if not it.pid()]
     words = ", ".join(f"{name} {figure}" for name, figure in figures.items())
     return f"{len(programs)} hosts: {words}" + "".join(ended[:1])

@@ -5,24 +5,32 @@ it begins. The first computer decides that once all are ready, and the others re
 """
 
 import argparse
+import collections
 import concurrent.futures
 import contextlib
+import math
 import signal
 import subprocess
 import sys
+import threading
 import time
 from typing import Any
 
-from . import notices, processes, report, role, schedule
+from . import hosts, load, notices, processes, report, role, schedule
 from .fleet import TRAFFIC, Fleet, derive_secrets
 from .role import PATIENCE_S, say
 
 # The exit code of a run that was carried out, and missed what was demanded.
 MISSED = 3
-# The results of all computers together take at most this. A tenth is left for the report and the logs.
+# The results of all computers of one role take at most this. A tenth is left for the report and the logs.
 RESULTS_BYTES = 64 << 20
 # The first computer has this long to answer again, before the others take it to have gone.
 SILENCE_S = 60
+# Of a job's `--within-s`, so much is kept for the audit, and then so much for the report.
+AUDIT_S, REPORT_S = 45, 30
+NARRATE_EVERY_S = 15
+# Of each log, so much is kept if the job fails before its schedule.
+LAST_WORDS_BYTES = 8000
 
 
 def divide(args: argparse.Namespace) -> Fleet:
@@ -54,34 +62,83 @@ class Job:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.fleet = args, divide(args)
         self.me, self.first = self.fleet.everyone[args.index], self.fleet.everyone[0]
-        self.phases = f"{args.phases},audit"
-        self.length_s = schedule.parse(self.phases, 0, self.fleet, args.spread)[-1].until
-        self.state: dict[str, Any] = {"stage": "starting", "start": None, "failure": None}
+        schedule.parse(f"{args.phases},audit", 0, self.fleet, args.spread)
+        self.began = time.time()
+        self.deadline = self.began + (args.within_s or math.inf)
+        self.state: dict[str, Any] = {"stage": "starting", "start": None, "phases": None, "failure": None}
         self.pool = concurrent.futures.ThreadPoolExecutor(32)
 
     def run(self) -> int:
         derive_secrets()
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("the job was cut short"))
-        notices.serve(self.me, notices.JOB_PORT, {"/state": lambda: self.state, "/results": self.results})
+        pages = {"/state": lambda: self.state, "/progress": self.progress, "/results": self.results}
+        notices.serve(self.me, notices.JOB_PORT, pages)
+        if self.me == self.first:
+            threading.Thread(target=self.narrate, daemon=True).start()
         try:
             self.get_ready()
-            start = self.decide_start() if self.me == self.first else self.await_start()
-            say(f"the schedule begins at {start}, and takes {self.length_s} s")
-            share = RESULTS_BYTES * 9 // 10 // self.args.count
-            flags = f"--start={start}", f"--phases={self.phases}", f"--most-bytes={share}"
-            has_failed = self.start_role(*flags).wait() != 0
+            self.decide_schedule() if self.me == self.first else self.await_schedule()
+            has_failed = not self.carry_out()
             self.state["stage"] = "done"
             code = self.conclude() if self.me == self.first else self.await_end()
             return 1 if has_failed else code
         except SystemExit as failure:
             self.state["failure"] = self.state["failure"] or f"{self.me}: {failure}"
             say(self.state["failure"])
+            self.keep_last_words()
             # The others look once a second.
             time.sleep(5)
             return 1
         finally:
             if not self.args.keep and (self.args.scratch / role.MARKER).exists():
                 role.stop(self.args.scratch)
+
+    def carry_out(self) -> bool:
+        """Whether this computer's part of the schedule went well."""
+        start, phases = self.state["start"], self.state["phases"]
+        say(f"the schedule begins at {start}: {phases}")
+        self.state["stage"] = "running"
+        alike = next(it for it in (self.fleet.buckets, self.fleet.computers, self.fleet.generators) if self.me in it)
+        share = RESULTS_BYTES * 9 // 10 // len(alike)
+        part = self.start_role(f"--start={start}", f"--phases={phases}", f"--most-bytes={share}")
+        if not processes.wait_until(lambda: part.poll() is not None, self.deadline - REPORT_S - time.time(), 0.2):
+            say("the time is up")
+            # It saves its results as it ends.
+            part.terminate()
+            processes.wait_until(lambda: part.poll() is not None, REPORT_S / 2, 0.2)
+            part.kill()
+        return part.wait() == 0
+
+    def keep_last_words(self) -> None:
+        programs = [processes.Program(it.parent, it.stem) for it in sorted(self.args.scratch.glob("*.log"))]
+        self.args.dir.mkdir(parents=True, exist_ok=True)
+        tails = (f"== {it.name}\n{it.tail(LAST_WORDS_BYTES)}\n" for it in programs)
+        (self.args.dir / f"{self.me}-last-words.txt").write_text("".join(tails))
+
+    def progress(self) -> dict[str, Any]:
+        if self.me in self.fleet.computers:
+            return {**self.state, "gauges": hosts.gauges(self.args.scratch)}
+        is_asked = self.me == self.fleet.generators[0]
+        return {**self.state, "load": load.status(self.args.scratch) if is_asked else ""}
+
+    def narrate(self) -> None:
+        """Says now and then, in one line, how the whole fleet is doing."""
+        # The pool takes no more work once the job is ending.
+        with concurrent.futures.ThreadPoolExecutor(32) as pool, contextlib.suppress(RuntimeError):
+            while self.state["stage"] != "over":
+                pages = list(pool.map(lambda it: notices.read(it, notices.JOB_PORT, "/progress"), self.fleet.everyone))
+                stages = collections.Counter(it.get("stage", "silent") for it in pages)
+                silent = [computer for computer, page in zip(self.fleet.everyone, pages, strict=True) if not page]
+                totals = {
+                    name: sum(it.get("gauges", {}).get(name, 0) for it in pages) for name in ("ready", "machines", "held")
+                }
+                phases = schedule.parse(self.state["phases"] or "", self.state["start"], self.fleet, self.args.spread)
+                now = [f"phase {nth}, {it.kind}" for nth, it in enumerate(phases) if it.at <= time.time()]
+                say(
+                    f"{time.time() - self.began:.0f} s, {now[-1] if now else 'set-up'}: computers {dict(stages)}"
+                    f"{silent[:3] or ''}; hosts {totals}; one generator: {''.join(it.get('load', '') for it in pages)}"
+                )
+                time.sleep(NARRATE_EVERY_S)
 
     def start_role(self, *flags: str) -> subprocess.Popen[bytes]:
         lists = [f"--{it}={','.join(getattr(self.fleet, it))}" for it in ("buckets", "computers", "generators")]
@@ -97,15 +154,22 @@ class Job:
         return list(self.pool.map(lambda it: notices.read(it, notices.JOB_PORT, "/state"), computers))
 
     def look_around(self) -> list[dict[str, Any]]:
-        """The states that this computer watches before the schedule. Any failure ends the job."""
-        states = self.states(self.fleet.everyone if self.me == self.first else [self.first])
+        """The states that this computer watches before the schedule.
+
+        The load can begin without some of the hosts, but not without a server of the bucket or a
+        generator. So their failure ends the job.
+        """
+        vital = [*self.fleet.buckets, *self.fleet.generators]
+        states = self.states(vital if self.me == self.first else [self.first])
         if failure := next((it["failure"] for it in states if it.get("failure")), None):
             self.state["failure"] = failure
             raise SystemExit(failure)
-        for record in self.args.scratch.glob("[!.]*.pid"):
+        for record in self.args.scratch.glob("[!.]*.pid") if self.me in vital else ():
             program = processes.Program(record.parent, record.stem)
             if program.name != "role" and not program.pid():
                 raise SystemExit(f"{program.name} has ended: {program.last_words()}")
+        if time.time() > self.deadline - AUDIT_S - REPORT_S:
+            raise SystemExit("the set-up left no time for a schedule")
         return states
 
     def get_ready(self) -> None:
@@ -122,27 +186,32 @@ class Job:
             raise SystemExit(f"the load had not begun after {2 * PATIENCE_S} s")
         self.state["stage"] = "ready"
 
-    def decide_start(self) -> int:
+    def decide_schedule(self) -> None:
+        """The generators are the last to be ready, since they wait for the hosts."""
+
         def unready() -> list[str]:
-            states = zip(self.fleet.everyone, self.look_around(), strict=True)
+            states = zip([*self.fleet.buckets, *self.fleet.generators], self.look_around(), strict=True)
             return [computer for computer, state in states if state.get("stage") != "ready"]
 
         if not processes.wait_until(lambda: not unready(), 2 * PATIENCE_S, 1):
             raise SystemExit(f"these did not get ready: {', '.join(unready())}")
         warm_up_s = TRAFFIC[self.args.traffic].warm_up_s + schedule.CALM_S
-        self.state["start"] = start = int(time.time() + warm_up_s / min(1, self.args.load))
-        return start
+        start, phases = int(time.time() + warm_up_s / min(1, self.args.load)), self.args.phases
+        if self.args.within_s:
+            most_s = self.deadline - AUDIT_S - REPORT_S - start
+            phases = schedule.shortened(phases, most_s, self.fleet, self.args.spread)
+        self.state |= {"start": start, "phases": f"{phases},audit"}
 
-    def await_start(self) -> int:
+    def await_schedule(self) -> None:
         def is_decided() -> bool:
-            self.state["start"] = self.look_around()[0].get("start")
+            first = self.look_around()[0]
+            self.state |= {name: first.get(name) for name in ("start", "phases")}
             return self.state["start"] is not None
 
         if not processes.wait_until(is_decided, 2 * PATIENCE_S + SILENCE_S, 1):
             raise SystemExit(f"{self.first} did not begin the schedule")
-        return int(self.state["start"])
 
-    def await_stage(self, computers: list[str], stage: str) -> None:
+    def await_stage(self, computers: list[str], stage: str, deadline: float) -> None:
         """Waits for all that still answer."""
         heard_at = dict.fromkeys(computers, time.monotonic())
 
@@ -154,16 +223,16 @@ class Job:
                     del heard_at[computer]
             return not heard_at
 
-        processes.wait_until(have_all, PATIENCE_S + SILENCE_S, 1)
+        processes.wait_until(have_all, min(PATIENCE_S + SILENCE_S, deadline - time.time()), 1)
 
     def await_end(self) -> int:
         """The generators need the hosts and the bucket until they have read every volume back."""
-        self.await_stage([self.first], "over")
+        self.await_stage([self.first], "over", self.deadline)
         return 0
 
     def conclude(self) -> int:
         """Gathers the results, and writes the report beside this computer's own."""
-        self.await_stage(self.fleet.everyone, "done")
+        self.await_stage(self.fleet.everyone, "done", self.deadline - REPORT_S / 2)
         gathered, path = self.args.scratch / "gathered", self.args.dir / "report.txt"
         gathered.mkdir(exist_ok=True)
         files = self.pool.map(lambda it: notices.fetch(it, notices.JOB_PORT, "/results"), self.fleet.everyone)

@@ -35,6 +35,8 @@ IMAGE = "reference-load"
 ATTACHED_COMMANDS = 8
 # A computer is sound while its hypervisor withholds less than this percentage of its time.
 LITTLE_WITHHELD = 5
+# Wakes that take longer are counted by the computers that they met.
+SLOW_WAKE_MS = 500
 WRITTEN_AT = re.compile(rb'"at":(\d+)')
 
 
@@ -71,7 +73,11 @@ class Load(Role):
         self.troubled = collections.Counter()
         self.evidence, self.evidence_bytes = zlib.compressobj(), 0
         self.fault_starts = {it.at for it in self.phases if it.kind not in ("steady", "audit")}
+        with open(self.timeline) as timeline:
+            creation = json.loads(timeline.readline())
         self.results |= {
+            "set_up": creation | {"began": self.generator.record.stat().st_mtime},
+            "slow_wakes": [{it: collections.Counter() for it in ("entered", "answered")} for _ in self.phases],
             "waits": [{name: {} for name in phase.windows()} for phase in self.phases],
             "traces": [collections.defaultdict(list) for _ in self.phases],
             "seconds": collections.defaultdict(collections.Counter),
@@ -211,7 +217,12 @@ class Load(Role):
         if name.startswith("way:"):
             entry, _, host = name.removeprefix("way:").partition(" host-")
             ends = (self.results["names"].get(entry), int(host) if host else None)
-            name = "way:sound" if all(self.fleet.computer_of.get(it) in self.sound for it in ends) else "way:withheld"
+            computers = list(map(self.fleet.computer_of.get, ends))
+            name = "way:sound" if self.sound.issuperset(computers) else "way:withheld"
+            slow = sum(count for micros, count in waits.items() if micros > SLOW_WAKE_MS * 1000)
+            if slow and all(computers) and second >= self.phases[0].at:
+                for counts, computer in zip(self.results["slow_wakes"][self.phase_before(second + 1)].values(), computers):
+                    counts[computer] += slow
         name, _, owner = name.partition("@")
         owner = int(owner.removeprefix("host-")) if owner else None
         figures = self.results["seconds"][second]

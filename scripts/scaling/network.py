@@ -27,7 +27,7 @@ def ip(*commands, must_work=True):
         text=True,
     )
     if must_work and done.returncode:
-        raise SystemExit(f"`ip` failed: {done.stderr.strip()}\nin: {'; '.join(commands)}")
+        raise OSError(f"`ip` failed: {done.stderr.strip()}\nin: {'; '.join(commands)}")
     return done.stdout
 
 

@@ -81,11 +81,14 @@ class Program:
     def signal(self, number):
         send(filter(None, [self.pid()]), number)
 
-    def last_words(self):
+    def tail(self, size: int) -> str:
         with contextlib.suppress(OSError), open(self.log, "rb") as log:
-            log.seek(max(0, log.seek(0, os.SEEK_END) - 300))
-            return log.read().decode(errors="replace").strip().rpartition("\n")[2]
+            log.seek(max(0, log.seek(0, os.SEEK_END) - size))
+            return log.read(size).decode(errors="replace").strip()
         return ""
+
+    def last_words(self):
+        return self.tail(300).rpartition("\n")[2]
 
 
 def families(programs):

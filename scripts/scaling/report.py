@@ -2,10 +2,12 @@
 
 import collections
 import time
+import traceback
+from collections.abc import Iterator
 
-from . import targets
+from . import breakdown, targets
 from .load import SERVED
-from .results import Run
+from .results import Figures, Run
 from .role import SAMPLE_EVERY_S
 
 
@@ -26,9 +28,15 @@ def table(directory, demand):
         if it.phase.kind == "audit":
             show(it.phase, targets.leases(it))
             continue
-        unrest = it.unrest()
-        print(f"  It began {'NOT CALM: ' + ', '.join(unrest) if unrest else 'calm'}.\n  {rig(it)}")
-        show(it.phase, targets.of_phase(it))
+        # What a failed computer has left out of one phase must not cost the report of the others.
+        try:
+            unrest = it.unrest()
+            print(f"  It began {'NOT CALM: ' + ', '.join(unrest) if unrest else 'calm'}.\n  {rig(it)}")
+            show(it.phase, targets.of_phase(it))
+            print("  Where the time went:")
+            show(it.phase, breakdown.of_phase(it))
+        except Exception:
+            show(it.phase, [targets.Row("the rest of this phase's report", traceback.format_exc(), targets.SAFETY, False)])
     print("\nThe whole run")
     show("the whole run", targets.of_run(run))
     losses = [
@@ -74,7 +82,7 @@ def rig(it):
 def detail(directory, number):
     it = Run(directory).phases[number]
     print(f"{it.phase}, from {it.phase.at}. Harmed: {it.phase.victims[:50]}")
-    for part in (timeline, waits, counters, computers, notable, warnings, logs, traces):
+    for part in (timeline, waits, counters, computers, notable, excerpts, warnings, logs, traces):
         print(f"\n== {part.__name__}")
         print(*part(it), sep="\n")
 
@@ -136,13 +144,13 @@ def counters(it):
 def computers(it):
     for file in it.files:
         samples = [s for s in file["samples"] if it.phase.at < s["at"] <= it.phase.until] or [{}]
-        names = ("resent", "datagrams_lost", "busy")
-        resent, lost, busy = ([sample.get(name, 0) for sample in samples] for name in names)
+        names = ("resent", "datagrams_lost", "dials_dropped", "busy")
+        resent, lost, dropped, busy = ([sample.get(name, 0) for sample in samples] for name in names)
         sent_mb = sum(sample.get("counters", {}).get("bytes_out", 0) for sample in samples) / 1e6
         yield (
             f"{file['role']} {file['me']}: {sum(busy) / len(busy):.0f}% busy, at most {max(busy)}; "
             f"{it.withheld(file):.0f}% withheld; "
-            f"{sum(resent)} segments resent, {sum(lost)} datagrams lost"
+            f"{sum(resent)} segments resent, {sum(lost)} datagrams lost, {sum(dropped)} dials dropped"
             + (f", {sent_mb:,.0f} MB read" if sent_mb else "")
         )
 
@@ -154,6 +162,13 @@ def notable(it):
         yield f"{second - at:4} s host-{host} {rises}"
     for second, host, count, machine, _ in sorted(it.lost_on_the_living())[:50]:
         yield f"{second - at:4} s {host} last answered for {count} that went back, such as {machine}"
+
+
+def excerpts(it: Figures) -> Iterator[str]:
+    """The ends of the logs of the first hosts that had a lease lapse, resigned or lost a guest."""
+    kept = (excerpt for file in it.of("hosts") for excerpt in file.get("excerpts", ()))
+    for at, host, text in sorted(one for one in kept if it.phase.at < one[0] <= it.phase.until)[:24]:
+        yield f"-- host-{host} at {at - it.phase.at} s\n{text}"
 
 
 def warnings(it):

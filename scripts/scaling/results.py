@@ -132,6 +132,11 @@ class Figures:
         """What the roles noted under this name about this phase."""
         return [it for file in self.of(role) for at, it in file[name] if at == self.phase.at]
 
+    def states(self, host: int) -> list[tuple[int, list[int]]]:
+        """Whether a host was ready, and how many machines it had, at each sample that it answered."""
+        samples = (sample for file in self.of("hosts") if host in file.get("mine", ()) for sample in file["samples"])
+        return [(it["at"], it["states"][str(host)]) for it in samples if str(host) in it["states"]]
+
     def most(self, role, name):
         return max((sample[name] for sample in self.samples(role)), default=0)
 

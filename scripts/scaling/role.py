@@ -1,8 +1,10 @@
 """What the roles have in common: keeping to the schedule, taking samples, and saving them."""
 
+import collections
 import concurrent.futures
 import dataclasses
 import gzip
+import itertools
 import json
 import os
 import re
@@ -12,9 +14,9 @@ import sys
 import threading
 import time
 import traceback
-from pathlib import Path
 
 from . import network, processes
+from .computer import Meter
 from .fleet import requests_per_s
 from .processes import Program
 
@@ -27,10 +29,10 @@ PATIENCE_S = 900
 LOG_BYTES = 128 << 10
 # In each phase, so many kinds of line are counted, and so many of each kind are kept whole.
 LOG_KINDS, LOG_EXAMPLES = 40, 4
-# In each sample, one warning of each kind is kept whole, up to so many in a schedule.
-WARNINGS = 5000
-# The hosts' counters that the report's table needs, and those that tell of a slow host.
-NEEDED = re.compile(r"lease|guests_lost|resign|reclaim|rows_written|cold_wake_used|peer_dials|shed")
+# In each sample, one warning of each kind is kept whole, up to so many in a phase.
+WARNINGS = 1000
+# The hosts' counters that the report needs sample by sample, and those that tell of a slow host.
+NEEDED = re.compile(r"roost_lease|guests_lost|resign|reclaim|cold_wake_used|peer_dials|shed|takeovers")
 VARIABLE = re.compile(r"(?<!\S)[^\s\d]*\d\S*")
 
 
@@ -51,7 +53,7 @@ class Role:
     def __init__(self, args, fleet, phases):
         self.args, self.fleet, self.phases, self.scratch = args, fleet, phases, args.scratch
         self.cores = sorted(os.sched_getaffinity(0))
-        self.programs, self.log_offsets, self.kernel_totals = [], {}, {}
+        self.programs, self.log_offsets, self.warning_counts = [], {}, [0] * len(phases)
         self.pool = concurrent.futures.ThreadPoolExecutor(32)
         self.is_over = threading.Event()
         self.results = {
@@ -109,11 +111,15 @@ class Role:
             with open(program.log, "rb") as log:
                 log.seek(max(0, self.log_offsets[program] - LOG_BYTES))
                 self.keep_warnings(round(time.time()), program, log.read(LOG_BYTES).decode(errors="replace").splitlines())
+        self.meter = Meter(self.cores, self.programs)
         sampler = threading.Thread(target=self.keep_sampling)
         sampler.start()
         try:
             for phase in self.phases:
-                self.carry_out(phase)
+                try:
+                    self.carry_out(phase)
+                except Exception:
+                    self.trouble(f"{phase}: {traceback.format_exc()}")
             # The last requests are still on their way.
             sleep_until(self.phases[-1].until + SAMPLE_EVERY_S + 1)
         finally:
@@ -138,8 +144,12 @@ class Role:
             is_last = self.is_over.wait(SAMPLE_EVERY_S - time.time() % SAMPLE_EVERY_S)
             at = round(time.time())
             try:
-                self.results["samples"].append({"at": at, **self.computer(), **self.sample()})
+                computer = {**self.meter.read(), "free_gb": free_gb(self.scratch)}
+                self.results["samples"].append({"at": at, **computer, **self.sample()})
                 self.read_logs(at)
+            except Exception:
+                self.trouble(traceback.format_exc())
+            try:
                 if is_last or at >= saved_at + SAVE_EVERY_S:
                     self.save(saved_at := at)
             except Exception:
@@ -153,27 +163,6 @@ class Role:
         else:
             self.trouble(f"the results take {len(content):,} bytes even without their detail")
         processes.replace(self.args.dir / f"{self.phases[0].at}-{self.args.me}.json.gz", content)
-
-    def computer(self):
-        """Whether the computer itself ran short of anything."""
-        totals, rows = {"ticks": 0, "idle": 0, "steal": 0}, Path("/proc/net/snmp").read_text().splitlines()
-        for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
-            if name[3:].isdigit() and int(name[3:]) in self.cores:
-                totals["ticks"] += sum(map(int, ticks[:8]))
-                totals["idle"] += int(ticks[3]) + int(ticks[4])
-                totals["steal"] += int(ticks[7])
-        for names, values in zip(rows[::2], rows[1::2]):
-            if names.startswith(("Tcp:", "Udp:")):
-                totals |= {name: int(it) for name, it in zip(names.split()[1:], values.split()[1:])}
-        rises = {name: now - self.kernel_totals.get(name, now) for name, now in totals.items()}
-        self.kernel_totals = totals
-        return {
-            "busy": round(100 * (rises["ticks"] - rises["idle"] - rises["steal"]) / max(rises["ticks"], 1)),
-            "withheld": round(100 * rises["steal"] / max(rises["ticks"], 1)),
-            "resent": rises["RetransSegs"],
-            "datagrams_lost": rises["RcvbufErrors"],
-            "free_gb": free_gb(self.scratch),
-        }
 
     def phase_before(self, at):
         """The number of the phase to which a sample that is taken `at` that time belongs."""
@@ -200,22 +189,32 @@ class Role:
     def keep_warnings(self, at, program, lines):
         """A sound host has few, so these are mostly the story of the slow ones."""
         warnings = {VARIABLE.sub("#", it)[:140]: it for it in reversed(lines) if re.search("WARN|ERROR", it)}
-        kept = self.results["warnings"]
-        kept += [[at, program.name, it[:300]] for it in sorted(warnings.values())][: WARNINGS - len(kept)]
+        number = self.phase_before(at)
+        kept = sorted(warnings.values())[: WARNINGS - self.warning_counts[number]]
+        self.warning_counts[number] += len(kept)
+        self.results["warnings"] += [[at, program.name, it[:300]] for it in kept]
+
+
+def folded(results: dict) -> list[dict]:
+    """The samples, with the counters that are needed only as totals moved to the last of each phase."""
+    samples, totals = [], collections.Counter()
+    ends = [phase["until"] for phase in results["phases"]]
+    for sample, following in itertools.zip_longest(results["samples"], results["samples"][1:]):
+        totals.update({name: it for name, it in sample["counters"].items() if not NEEDED.search(name)})
+        counters = {name: it for name, it in sample["counters"].items() if NEEDED.search(name)}
+        if not following or any(sample["at"] <= end < following["at"] for end in (results["phases"][0]["at"], *ends)):
+            counters, totals = counters | {name: round(it, 2) for name, it in totals.items()}, collections.Counter()
+        samples.append(sample | {"counters": counters})
+    return samples
 
 
 def abridgements(results):
     """The results, and then with less and less detail. Warnings are the last to be thinned."""
-
-    def needed(sample):
-        counters = sample.get("counters", {}).items()
-        return sample | {"counters": {name: it for name, it in counters if NEEDED.search(name)}}
-
     yield results
+    if results["role"] == "hosts":
+        yield (results := results | {"samples": folded(results)})
     logs = [{kind: it | {"examples": it["examples"][:1]} for kind, it in kinds.items()} for kinds in results["logs"]]
     yield (results := results | {"logs": logs, "traces": [{} for _ in logs]})
-    if results["role"] == "hosts":
-        yield (results := results | {"samples": list(map(needed, results["samples"]))})
     while len(results["warnings"]) > 1:
         yield (results := results | {"warnings": results["warnings"][::2]})
 

@@ -6,6 +6,8 @@ A phase is a fault that lasts `s` seconds, and then `rest` seconds in which noth
 import dataclasses
 import math
 
+from .fleet import Fleet
+
 # Each kind of phase, with its settings' defaults. `from` is the first computer to be harmed; by
 # default each phase goes on where the last one stopped, so that its hosts have all their machines.
 KINDS = {
@@ -19,7 +21,7 @@ KINDS = {
     "slow": {"s": 60, "rest": 40, "runs-ms": 300, "withheld-ms": 300, "from": None},
     "wipe": {"s": 1, "rest": 179},
     "restart": {"s": 1, "rest": 89, "ride-out": None},
-    "roll": {"s": 240, "rest": 40, "at-once": None},
+    "roll": {"s": 240, "rest": 40, "hosts": "100%", "at-once": None, "every-s": None},
     "audit": {"s": 0, "rest": 0},
 }
 NAMED = {
@@ -27,6 +29,8 @@ NAMED = {
     "ride-out": "restart:ride-out=55,steady:s=30,freeze:s=45:rest=50",
     "target": "steady,burst,steady:s=30,lose:zone=0:s=60:rest=90",
     "proof": "target,steady:s=30,slow,freeze:s=30:rest=45,roll:s=480",
+    "main": "steady:s=40,slow:rest=25,slow:s=30:rest=25:runs-ms=100:withheld-ms=900,"
+    "lose:zone=2:s=60:rest=90,roll:hosts=25%:every-s=45:s=210:rest=30",
     "linux": "steady:s=600,lose:s=30:rest=60,roll",
 }
 # The targets give a fleet this long to recover, and then its wakes are measured for so long.
@@ -71,6 +75,7 @@ class Phase:
     def __str__(self):
         hosts, seconds = f"{len(self.victims)} of the hosts", self.end - self.at
         ride_out, zone, forks, per_s = map(self.settings.get, ("ride-out", "zone", "forks", "per-s"))
+        runs_ms, withheld_ms = map(self.settings.get, ("runs-ms", "withheld-ms"))
         return {
             "steady": f"no fault for {seconds} s",
             "freeze": f"the bucket frozen for {seconds} s",
@@ -79,10 +84,10 @@ class Phase:
             "cut": f"{hosts} cut from their peers for {seconds} s",
             "split": f"an even split for {seconds} s",
             "starve": f"one computer starved of CPU for {seconds} s",
-            "slow": f"one computer's time withheld in bursts for {seconds} s",
+            "slow": f"one computer's time withheld, {withheld_ms} ms after every {runs_ms}, for {seconds} s",
             "wipe": "all lost and wiped",
             "restart": "all restarted" + (f" with --ride-out-s {ride_out}" if ride_out else ""),
-            "roll": f"all restarted, {self.settings.get('at-once')} at a time, within {seconds} s",
+            "roll": f"{hosts} restarted, {self.settings.get('at-once')} at a time, within {seconds} s",
             "audit": "the load ends, and every volume is read back",
         }[self.kind]
 
@@ -118,10 +123,33 @@ def parse(text, start, fleet, spread):
     return phases
 
 
+def shortened(text: str, most_s: float, fleet: Fleet, spread: bool) -> str:
+    """The schedule within `most_s`: each roll gives up to three quarters, and then the last phases go."""
+    words = [word for named in text.split(",") for word in spelt_out(named) if word]
+
+    def excess_s() -> int:
+        return math.ceil(parse(",".join(words), 0, fleet, spread)[-1].until - most_s)
+
+    for number, phase in enumerate(parse(text, 0, fleet, spread)):
+        if phase.kind == "roll" and excess_s() > 0:
+            words[number] += f":s={max(phase.settings['s'] // 4, phase.settings['s'] - excess_s())}"
+    while len(words) > 1 and excess_s() > 0:
+        words.pop()
+    return ",".join(words)
+
+
+def count_of(wanted: str, size: int) -> int:
+    return round(size * float(wanted[:-1]) / 100) if wanted.endswith("%") else int(wanted)
+
+
 def choose(kind, settings, fleet, first_computer, spread):
     """The hosts that a phase harms. On each computer they are the first so many."""
-    if kind in ("wipe", "restart", "roll"):
+    if kind in ("wipe", "restart"):
         return list(range(fleet.size))
+    if kind == "roll":
+        # Hosts that share a computer leave apart, since each stands for a computer of its own.
+        hosts = sorted(range(fleet.size), key=lambda host: (fleet.zone(host), fleet.slot(host)))
+        return hosts[: count_of(settings["hosts"], fleet.size)]
     if kind not in ("lose", "cut", "split", "starve", "slow"):
         return []
     if (zone := settings.get("zone")) is not None:
@@ -134,7 +162,7 @@ def choose(kind, settings, fleet, first_computer, spread):
     if kind in ("starve", "slow"):
         return list(groups[0])
     wanted = settings.get("hosts", "50%")
-    count = round(fleet.size * float(wanted[:-1]) / 100) if wanted.endswith("%") else int(wanted)
+    count = count_of(wanted, fleet.size)
     hosts = [host for group in groups for host in group]
     if spread:
         hosts.sort(key=fleet.slot)

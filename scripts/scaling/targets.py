@@ -202,9 +202,8 @@ def lose(it):
 
 
 def roll(it):
-    left = sorted(it.noted("hosts", "left_in_s"))
-    figure = f"{len(left)} of {it.hosts}" + (f", the slowest in {left[-1]} s" if left else "")
-    yield Row("hosts that left and were started again", figure, LIMITS, len(left) == it.hosts)
+    count, due = sum(bool(one["ready"]) for one in it.noted("hosts", "restarts")), len(it.phase.victims)
+    yield Row("hosts that left and were started again", f"{count} of {due}", LIMITS, count == due)
     yield Row("machines on a new host", spread(it, "all", "theirs", "theirs never"))
     yield Row("all other wakes", spread(it, "all", *WAKES))
     if outcomes := it.noted("load", "attached"):
@@ -247,7 +246,8 @@ OWN_ROWS = {rows.__name__: rows for rows in (steady, burst, freeze, split, cut, 
 
 
 def of_phase(it):
-    return [*every_phase(it), *OWN_ROWS.get(it.phase.kind, lambda _: ())(it)]
+    yield from every_phase(it)
+    yield from OWN_ROWS.get(it.phase.kind, lambda _: ())(it)
 
 
 def of_run(run):
