@@ -8,10 +8,13 @@
 
 ## Cause
 
-A host [sheds machines](../decisions/paced-moves.md#pressure) only once its pressure has been over 60, and it 20 points busier than another for 9 s, and one round closes about half of the gap.
-At 15 points the cores were evener, but machines moved with no fault too, and each move holds requests up for a second. To go on shedding at a smaller gap, once it has begun, has not been tried.
+A dead host's machines are placed by hashing, whatever their load, and no running machine moves because its host is busy.
+
+## What was tried
+
+[Shedding by pressure](../decisions/paced-moves.md#pressure) left the cores 23 to 33 points apart. But it made the fleet's recovery later in five seeds of six, moved machines in a calm fleet, and [fought the balancer](P3298-machines-move-to-and-fro.md), so it was deleted.
 
 ## Known issue
 
-30 s after a host of a busy fleet is killed, the busiest and the idlest cores are 23 to 33 points apart. The target is 20.
+30 s after a host of a busy fleet is killed, the busiest and the idlest cores can be 50 points apart. The target is 20.
 `known_bug_the_cores_are_within_20_points_of_each_other_30_s_after_a_host_is_killed` shows it.

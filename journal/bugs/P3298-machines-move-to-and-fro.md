@@ -1,21 +1,23 @@
 # P3298. Machines move to and fro for as long as one host is short of CPU
 
-**State:** open
+**State:** fixed
 
 **Harm:** high
 
 **Found by:** a separate test of `a353ee4d`.
 
+## How it showed
+
+While one host was short of CPU, running machines moved between it and another about every 20 s, and each move reset their connections. At the peak load a fleet with no fault moved 12 to 31 machines.
+
 ## Cause
 
-`Balancer::plan` ignores pressure, and so hands back the machines that the pressed host has just shed.
+Two loops had different aims. A host that was short of CPU shed its busiest machines, and `Balancer::plan`, which ignores pressure, handed them back.
 
-## What was tried
+## Fix
 
-No fix has been tried yet.
+Shedding by pressure is deleted. On one core the usual peak already read as a shortage, and each move cost its taker a cold emulator. The price is that [cores stay uneven](P2040-cores-stay-uneven-after-a-kill.md) after a fault.
 
-## Known issue
+## Test
 
-If a host is short of CPU for over a minute, running machines can move between it and another about every 20 s, against `fair-share`. Each move resets a machine's
-connections.
-`testing/blackbox/known-bugs/run P3298` shows it.
+`no_machine_moves_because_its_host_is_short_of_cpu`.

@@ -88,11 +88,14 @@ fn cpu_spread_after_a_kill(seed: u64) -> f64 {
     report.cpu_spread_after.expect("the load lasts that long")
 }
 
-/// Hashing alone leaves them 45 to 50 points apart.
+/// P3298. A move costs its machine more than a busy host does.
 #[test]
-fn busy_hosts_shed_machines_to_the_cores_that_a_killed_host_has_left_idle() {
-    let spreads = [0, 1, 2, 3].map(cpu_spread_after_a_kill);
-    assert!(spreads.iter().sum::<f64>() / 4.0 < 0.32, "{spreads:?}");
+fn no_machine_moves_because_its_host_is_short_of_cpu() {
+    let scenario = Scenario::busy_linux(Fault::None, seconds(60));
+    let report = Scenario { popular_per_s: 60, ..scenario }.run(0);
+    let uneven = report.cpu_spread_after.expect("the load lasts that long");
+    assert_eq!((report.violation, report.moved), (None, [0; 3]));
+    assert!(uneven > 0.2, "the cores were only {uneven:.2} apart");
 }
 
 /// P2040.

@@ -10,7 +10,6 @@ mod resign;
 mod restart;
 mod save_ahead;
 mod shares;
-mod shed;
 mod shortage;
 mod suspicion;
 
@@ -31,7 +30,6 @@ pub(crate) fn start(local: &Arc<LocalIncarnation>) {
     local.env.spawn(drain::drain_when_due(local.clone()));
     local.env.spawn(shortage::shed_when_short(local.clone()));
     local.env.spawn(balance::run(local.clone()));
-    local.env.spawn(shed::shed_when_pressed(local.clone()));
     local.env.spawn(shares::release_unused(local.clone()));
     local.env.spawn(format::raise(local.clone()));
     local.env.spawn(report_awake(local.clone()));

@@ -1,15 +1,13 @@
-//! How this host is doing: its pressure, whether it has settled, and which machines make its load.
+//! How this host is doing: its pressure, and whether it has settled.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use roost_gossip::Condition;
-use roost_types::Name;
 
 use super::phase::{Phase, StartStep};
 use super::sample::Sample;
 use super::table::Machines;
-use crate::tuning::background::{PRESSURE_STEP, SETTLE_FOR, SHORTEST_BALANCE_ROUND};
+use crate::tuning::background::PRESSURE_STEP;
 
 impl Machines {
     /// The last sample, unless a move has begun since.
@@ -17,42 +15,6 @@ impl Machines {
         let last = self.sample.lock().condition;
         let has_moves = has_machines_to_give || !self.moves.under_way.is_empty();
         Condition { is_settled: last.is_settled && !has_moves, ..last }
-    }
-
-    /// How much CPU time each Linux guest has used, whether it runs or is paused.
-    pub fn cpu_times(&self) -> BTreeMap<Name, Duration> {
-        let used = |name: Name| {
-            let time = self.status(&name)?.guest?.upgrade()?.cpu_time()?;
-            Some((name, time))
-        };
-        self.names_where(|it| it.gate.is_some() || it.is_frozen)
-            .into_iter()
-            .filter_map(used)
-            .collect()
-    }
-
-    /// Each machine's share of the CPU time that guests have used since they had used so much `before`.
-    /// Those that should stay are left out, and so are those whose move would gain next to nothing.
-    pub fn loads_since(&self, before: &BTreeMap<Name, Duration>) -> Vec<(Name, f32)> {
-        let gain = |(name, time): (Name, Duration)| {
-            let gain = time.checked_sub(*before.get(&name)?)?;
-            Some((name, gain))
-        };
-        let mut gains = Vec::from_iter(self.cpu_times().into_iter().filter_map(gain));
-        let all: Duration = gains.iter().map(|it| it.1).sum();
-        gains.retain(|(name, gain)| {
-            *gain > SHORTEST_BALANCE_ROUND / 50 && self.may_move_unasked(name)
-        });
-        gains.into_iter().map(|(name, gain)| (name, gain.div_duration_f32(all))).collect()
-    }
-
-    /// Whether a move would cut no client's lasting connection, and has not lately had to be put off.
-    pub fn may_move_unasked(&self, name: &Name) -> bool {
-        self.status(name).is_some_and(|it| {
-            !it.holds_connections
-                && it.gate.is_none_or(|gate| !gate.has_long_lived_requests())
-                && it.put_off_until.is_none_or(|at| self.env.now() > at + SETTLE_FOR.end)
-        })
     }
 
     /// Measures the host, and tells the fleet if much has changed.

@@ -317,11 +317,6 @@ impl RequestGate {
         !self.activity.lock().permits.is_empty()
     }
 
-    /// Whether any that may never end is inside, such as a WebSocket.
-    pub fn has_long_lived_requests(&self) -> bool {
-        self.activity.lock().long_lived > 0
-    }
-
     /// Whether any request has been inside since `then`.
     pub fn was_used_since(&self, then: Instant) -> bool {
         let activity = self.activity.lock();

@@ -8,7 +8,7 @@ use roost_types::Name;
 #[derive(Default)]
 pub(super) struct Sample {
     pub condition: Condition,
-    /// The pressure on the CPU, averaged for longer, since machines are moved by it.
+    /// The pressure on the CPU, averaged for longer, since machines are placed by it.
     pub cpu: f32,
     pub resuming: BTreeSet<Name>,
 }

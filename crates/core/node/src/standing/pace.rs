@@ -9,7 +9,7 @@
 //! | long waits in the last 10 rounds | it |
 //! | --- | --- |
 //! | 3, or the latest | is no longer prompt, so no peer resigns in its favour |
-//! | 5 | reports so much pressure that its busiest Linux machines move, by `background/shed.rs` |
+//! | 5 | reports so much pressure that new Linux machines may go to other hosts (`ranking.rs`) |
 //! | 6 | *struggles:* it fails its health check, and says that it may resign |
 //! | 8 | resigns, when its turn comes |
 

@@ -72,7 +72,7 @@ pub const FLEET_MOVES_PER_S: usize = 40;
 /// In a large fleet a round is longer: as long as a host's share of the rate takes for one move.
 pub const SHORTEST_BALANCE_ROUND: Duration = Duration::from_secs(3);
 /// A host's pressure on its CPU must be so many percent above another's, and twice that in all, for
-/// machines to go to the other because of it. Running ones are shed only above three times that.
+/// machines to go to the other because of it.
 pub const PRESSURE_GAP: u8 = 4 * PRESSURE_STEP;
 /// How long a new host waits to be given sleeping machines. At the upper bound it is given running
 /// ones too, if it still has less than [`STARVED_BELOW`] of its share.
