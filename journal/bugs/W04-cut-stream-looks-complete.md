@@ -30,7 +30,7 @@ A connection ends cleanly only if its data ended.
   guest had ended it. Nothing that the guest sends after a hang-up counts.
 - A download into a guest is kept until the guest has taken its end, where it was reset after 10 s.
 - A client that has shut down its sending half is kept for as long as it is owed an answer in HTTP/1
-  (`crates/server/listener/src/half_close.rs`). In TCP it differs from one that has gone only when it
+  (`crates/server/listener/src/half_close/mod.rs`). In TCP it differs from one that has gone only when it
   is sent something. So one that may have given up is sent the first byte of its answer early, which is
   always `H`, and one that has gone resets the connection.
 

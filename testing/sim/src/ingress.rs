@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use roost_node::{
-    Access, GuestConnections, Lane, Node,
-    REQUEST_DEADLINE, Route, RouteError, RoutedCall,
+    Access, GuestConnections, Lane, Node, REQUEST_DEADLINE, Route, RouteError, RoutedCall,
 };
 use roost_types::{CallError, Code, Epoch, Instant, Name, Result};
 

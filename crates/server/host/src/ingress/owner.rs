@@ -62,11 +62,13 @@ pub async fn call_guest(
         wake_time += permit.wake_time();
         let (code, why) = match send_request(visit, &head, &permit, &mut ticket, false).await? {
             Ok(sent) => break sent,
-            Err(Setback::Crossed) => match Box::pin(send_request(visit, &head, &permit, &mut ticket, true)).await {
-                Ok(Ok(sent)) => break sent,
-                // No error may now say that it has had no effect.
-                _ => return Err(hung_up()),
-            },
+            Err(Setback::Crossed) => {
+                match Box::pin(send_request(visit, &head, &permit, &mut ticket, true)).await {
+                    Ok(Ok(sent)) => break sent,
+                    // No error may now say that it has had no effect.
+                    _ => return Err(hung_up()),
+                }
+            }
             Err(Setback::NotListening(code, why)) => (code, why),
         };
         // Only this loop tries again, since only here is it known what the request has waited for.

@@ -29,7 +29,9 @@ use super::remainder::Remainder;
 use crate::body::{Body, is_open_ended, keep_until_end};
 use crate::connection::{BufferAccount, Connection};
 use crate::guessing;
-use crate::tuning::{FIRST_RESET_CHECK_AFTER, HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT};
+use crate::tuning::{
+    FIRST_RESET_CHECK_AFTER, HALF_CLOSE_FOLLOWS_WITHIN, HALF_CLOSE_PROBE_AFTER, HALF_CLOSE_TIMEOUT,
+};
 
 /// How far a connection's current request in HTTP/1 has got.
 #[derive(Default)]
@@ -256,7 +258,18 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         exchange: Arc<Exchange>,
     ) -> Self {
         let (spoke_at, is_backed_up, ended, probe_at, watch, is_a_byte_ahead) = Default::default();
-        Self { io, connection, account, exchange, spoke_at, is_backed_up, ended, probe_at, watch, is_a_byte_ahead }
+        Self {
+            io,
+            connection,
+            account,
+            exchange,
+            spoke_at,
+            is_backed_up,
+            ended,
+            probe_at,
+            watch,
+            is_a_byte_ahead,
+        }
     }
 
     /// Completes when the end of the input is to be reported.
@@ -307,10 +320,10 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
         let (mut timer, mut interval) =
             self.watch.take().unwrap_or_else(|| (Box::pin(sleep(usual)), usual));
         loop {
-            if !self.is_a_byte_ahead && self.probe_at.is_some_and(|at| now >= at) {
-                // Every response in HTTP/1 begins with this. A client that has closed answers it with a reset.
-                self.is_a_byte_ahead = Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready();
-                interval = FIRST_RESET_CHECK_AFTER;
+            // Every response in HTTP/1 begins with this byte. A client that has closed answers it with a reset.
+            let is_due = !self.is_a_byte_ahead && self.probe_at.is_some_and(|at| now >= at);
+            if is_due && Pin::new(&mut self.io).poll_write(cx, b"H")?.is_ready() {
+                (self.is_a_byte_ahead, interval) = (true, FIRST_RESET_CHECK_AFTER);
                 timer.as_mut().reset(now + interval);
             }
             if timer.as_mut().poll(cx).is_pending() {
@@ -323,7 +336,8 @@ impl<I: AsyncWrite + Unpin> HalfClosable<I> {
             if self.connection.has_input_ended() {
                 self.note_end(now, 2 * usual);
             }
-            interval = if self.probe_at.is_some() { HALF_CLOSE_TIMEOUT.min(2 * interval) } else { usual };
+            interval =
+                if self.probe_at.is_some() { HALF_CLOSE_TIMEOUT.min(2 * interval) } else { usual };
             timer.as_mut().reset(now + interval);
         }
     }

@@ -272,7 +272,9 @@ impl QueueTicket {
 
     /// Tells the oldest request in the guest to make room, if the lane is full.
     pub(crate) fn evict_oldest(&self) {
-        self.with_lane(|lane, _| (lane.inside >= self.lane.bound).then(|| lane.eviction.notify_one()));
+        self.with_lane(|lane, _| {
+            (lane.inside >= self.lane.bound).then(|| lane.eviction.notify_one())
+        });
     }
 
     /// Completes when this request is told so.
@@ -306,7 +308,8 @@ impl Drop for QueueTicket {
             if server.waiting.contains_key(&self.rank) {
                 // If a refusal gave more than its own turn away, it would make others late, and those still others.
                 let is_refused = self.queue.env.now() >= self.last_moment();
-                let turns = server.turns_for_newest + if is_refused { 1 } else { TURNS_PER_HANG_UP };
+                let turns =
+                    server.turns_for_newest + if is_refused { 1 } else { TURNS_PER_HANG_UP };
                 server.turns_for_newest = turns.min(TURNS_PER_HANG_UP.pow(2));
                 return drop(server.remove(self.rank));
             }
@@ -316,7 +319,9 @@ impl Drop for QueueTicket {
                     false => limit.on_dropped(self.rank.1),
                 }
                 // A guest that has run dry is about to be idle, and must not be left so.
-                if !limit.has_delivered() && let Some(watcher) = server.waiting.values().next() {
+                if !limit.has_delivered()
+                    && let Some(watcher) = server.waiting.values().next()
+                {
                     (server.next_look, server.look_interval) = Default::default();
                     watcher.notify_one();
                 }

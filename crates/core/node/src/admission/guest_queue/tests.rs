@@ -152,7 +152,9 @@ async fn a_backlog_stays_in_the_host_however_little_of_a_core_its_guest_gets() {
 /// P2520.
 #[tokio::test(start_paused = true)]
 async fn a_guest_that_computes_for_seconds_before_its_first_answer_is_given_no_more() {
-    for (cpu_time, stall_ms) in [(Duration::ZERO, 5000), (GUEST_WARM_UP, 1000), (GUEST_WARM_UP, 3000)] {
+    for (cpu_time, stall_ms) in
+        [(Duration::ZERO, 5000), (GUEST_WARM_UP, 1000), (GUEST_WARM_UP, 3000)]
+    {
         let (guest, warmed) = (Guest::with(Some(1), 4, cpu_time), tokio::sync::OnceCell::new());
         let work = async || {
             warmed.get_or_init(|| guest.compute(stall_ms)).await;
@@ -295,7 +297,8 @@ async fn many_short_waits_beside_a_build_are_all_served() {
 /// P3301.
 #[tokio::test(start_paused = true)]
 async fn short_waits_are_all_served_if_a_build_or_a_long_read_begins_before_or_among_them() {
-    for (otherwise, after) in [(Reading, MS), (Reading, 5 * SECOND), (Busy, MS), (Busy, 5 * SECOND)] {
+    for (otherwise, after) in [(Reading, MS), (Reading, 5 * SECOND), (Busy, MS), (Busy, 5 * SECOND)]
+    {
         let guest = Guest::new(1);
         let other = async {
             guest.env.sleep(after).await;
@@ -350,7 +353,10 @@ async fn an_overloaded_guest_works_for_clients_that_will_still_be_there() {
         };
         let served = join_all((0..10_000 / gap_ms).map(impatient)).await;
         let served = served.into_iter().filter(|it| *it).count();
-        assert!(served >= 450, "it answered {served} in time of one in {gap_ms} ms, and could do 500");
+        assert!(
+            served >= 450,
+            "it answered {served} in time of one in {gap_ms} ms, and could do 500"
+        );
     }
 }
 

@@ -269,7 +269,8 @@ impl Permit {
     /// Completes once the guest has spent too long waiting for the bucket, and got hardly anything.
     async fn starved(&self) {
         let RequestGate { ownership, spaces, .. } = &*self.gate;
-        let (env, due) = (&ownership.env, self.access.deadline..self.access.deadline + OVERDUE_WINDOW);
+        let (env, due) =
+            (&ownership.env, self.access.deadline..self.access.deadline + OVERDUE_WINDOW);
         let (mut since, mut had_progress) = (env.now(), false);
         let (mut fetches, mut commit) = (spaces.fetches(), spaces.awaited_volume_commit());
         loop {
@@ -298,7 +299,8 @@ impl Permit {
             Box::pin(self.outlast_hold(reopened)).await?;
         }
         let now = env.now();
-        let deadline = if now < self.access.deadline { self.access.deadline } else { now + REQUEST_DEADLINE };
+        let deadline =
+            if now < self.access.deadline { self.access.deadline } else { now + REQUEST_DEADLINE };
         let late = |_| Code::Interrupted.because("the machine's host cannot reach the bucket");
         let wait = ownership.cleared(&self.claim, &spaces.disk);
         let is_clear = env.timeout_at(deadline, wait).await.map_err(late)?;
