@@ -17,7 +17,7 @@ A restore and a delete lost the volume's five. That broke `linux-reboot`.
 
 ## Fix
 
-The requests inside get a quarter of a second to finish. All answers are then held back, before the sync begins (`crates/core/node/src/machine/gate.rs`). They leave if the call is refused.
+The requests inside get a quarter of a second to finish. All answers are then held back, before the sync begins (`crates/core/node/src/machine/gate/mod.rs`). They leave if the call is refused.
 If it goes ahead they get 502, as any request does that such a call cuts off. A second sync, as a sleep makes, would have needed both to fit into one attempt, which a slow guest with a
 lasting connection might never manage.
 

@@ -21,7 +21,7 @@ With three such findings, one of the cases below that two mend still had refusal
 
 ## Tests
 
-`answers_to_long_waits_do_not_hide_a_build_in_a_guest_that_is_short_of_a_core`
+`long_waits_beside_a_build_are_all_served_in_a_guest_that_is_short_of_a_core`. The limit has since been [designed again](../decisions/adaptive-concurrency.md).
 
 ## Cost
 

@@ -3,8 +3,6 @@
 import http.client
 import json
 import os
-import socket
-import struct
 import subprocess
 import threading
 from concurrent.futures import Future
@@ -71,19 +69,6 @@ def linux_server(fleet, hosts=1, **fields):
 
 def ask(fleet, path, to="m", **options):
     return fleet.call("GET", path, to=to, **options)
-
-
-def send_only(fleet, method, path):
-    """Sends the server a request, and returns its socket."""
-    client = socket.create_connection((fleet.ip(0), PORT))
-    lines = [f"{method} {path} HTTP/1.1", "Host: m.localhost", f"Roost-Token: {TOKEN}", "Content-Length: 0", "", ""]
-    client.sendall("\r\n".join(lines).encode())
-    return client
-
-
-def reset(client):
-    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    client.close()
 
 
 class Events:
