@@ -9,7 +9,7 @@
 //! the machine's owner in the replica and sends the request there. On the owner, [`Node::admit`]
 //! (`machine/dispatch.rs`) finds no running guest and posts to the machine's actor. The actor waits
 //! in `cpu`, resumes the guest from its last capture in `machine/owner/wake.rs`,
-//! and gives the request a [`Permit`] to pass `machine/gate.rs`.
+//! and gives the request a [`Permit`] to pass `machine/gate`.
 //!
 //! **A failover.** The router holds requests for an owner that does not answer, and
 //! that owner's witnesses miss its heartbeats (`liveness/heartbeats.rs`). After a term of silence

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use roost_types::{Code, Env, Instant, Result};
 use tokio::sync::Notify;
 
-use super::guest_limit::{GuestLimit, Moment};
+use super::guest_limit::{GuestLimit, Look, Moment};
 use crate::tuning::admission::{
     GUEST_LOOK_INTERVALS, MAX_GUEST_CONCURRENCY, TURNS_PER_HANG_UP, WORK_AHEAD,
 };
@@ -64,24 +64,24 @@ impl Lane {
 }
 
 /// The way into one guest.
-pub(crate) struct GuestQueue {
-    env: Env,
-    guest: Arc<dyn GuestGauge>,
-    /// The guest's CPU time when it began to run.
-    first_cpu_time: Duration,
-    state: Mutex<State>,
-}
+pub(crate) struct GuestQueue(Mutex<State>);
 
-#[derive(Default)]
 struct State {
+    guest: Watched,
     arrivals: u64,
-    clock: GuestClock,
-    lanes: BTreeMap<Lane, LaneQueue>,
+    /// A server is known by its lane and its port.
+    servers: BTreeMap<(Lane, Option<u16>), ServerQueue>,
+    lanes: BTreeMap<Lane, LaneUse>,
+    next_look: Instant,
+    look_interval: Duration,
 }
 
-/// Keeps [`Moment::clock`].
-#[derive(Default)]
-struct GuestClock {
+/// A guest, and what makes up [its clock](Moment::clock).
+struct Watched {
+    env: Env,
+    gauge: Arc<dyn GuestGauge>,
+    /// Its CPU time when it began to run.
+    first_cpu_time: Duration,
     cpu_time: Duration,
     read_at: Option<Instant>,
     reading_time: Duration,
@@ -89,9 +89,8 @@ struct GuestClock {
 }
 
 #[derive(Default)]
-struct LaneQueue {
+struct LaneUse {
     inside: usize,
-    servers: BTreeMap<Option<u16>, ServerQueue>,
     /// The requests that the guest has wait on this, oldest first.
     eviction: Arc<Notify>,
 }
@@ -108,85 +107,121 @@ struct ServerQueue {
     waiting: BTreeMap<Rank, Arc<Notify>>,
     /// How many of the next turns go to the newest request.
     turns_for_newest: usize,
-    next_look: Instant,
-    look_interval: Duration,
 }
 
 /// One request's place in the queue, and then in the guest until its answer begins.
 pub struct QueueTicket {
     queue: Arc<GuestQueue>,
-    lane: Lane,
-    port: Option<u16>,
+    server: (Lane, Option<u16>),
     rank: Rank,
     called: Arc<Notify>,
     is_answered: bool,
 }
 
 impl GuestQueue {
-    pub fn new(env: Env, guest: Arc<dyn GuestGauge>, first_cpu_time: Duration) -> Arc<Self> {
-        Arc::new(Self { env, guest, first_cpu_time, state: Mutex::default() })
+    pub fn new(env: Env, gauge: Arc<dyn GuestGauge>, first_cpu_time: Duration) -> Arc<Self> {
+        let (cpu_time, read_at, reading_time, looked_at) = Default::default();
+        let guest =
+            Watched { env, gauge, first_cpu_time, cpu_time, read_at, reading_time, looked_at };
+        let (arrivals, servers, lanes, next_look, look_interval) = Default::default();
+        Arc::new(Self(State { guest, arrivals, servers, lanes, next_look, look_interval }.into()))
     }
 
     /// Takes in a request for a `port`, which must reach the guest by its `deadline`.
     pub fn join(self: &Arc<Self>, lane: Lane, port: Option<u16>, deadline: Instant) -> QueueTicket {
-        let State { arrivals, clock, lanes } = &mut *self.state.lock();
+        let (mut state, key) = (self.0.lock(), (lane, port));
+        let State { guest, arrivals, servers, lanes, .. } = &mut *state;
         *arrivals += 1;
         let (rank, called) = ((deadline, *arrivals), Arc::new(Notify::new()));
-        let queue = lanes.entry(lane).or_default();
-        if queue.servers.len() >= lane.bound && !queue.servers.contains_key(&port) {
-            queue.servers.retain(|_, server| server.tickets > 0);
+        if servers.len() >= MAX_GUEST_CONCURRENCY && !servers.contains_key(&key) {
+            servers.retain(|_, server| server.tickets > 0);
         }
-        let server = queue.servers.entry(port).or_insert_with(|| ServerQueue {
-            limit: self.guest.cpus().map(|cpus| GuestLimit::new(cpus, self.first_cpu_time)),
+        lanes.entry(lane).or_default();
+        let server = servers.entry(key).or_insert_with(|| ServerQueue {
+            limit: guest.gauge.cpus().map(|cpus| GuestLimit::new(cpus, guest.first_cpu_time)),
             ..Default::default()
         });
-        if let Some(limit) = server.limit.as_mut().filter(|_| server.waiting.is_empty()) {
-            limit.on_arrival(clock.read(self), || self.guest.activity() == GuestActivity::Idle);
-        }
+        let needs_look = server.waiting.is_empty()
+            && server.limit.as_mut().is_some_and(|it| it.on_arrival(guest.now()));
         server.tickets += 1;
         server.waiting.insert(rank, called.clone());
-        queue.fill(lane, clock, self);
-        QueueTicket { queue: self.clone(), lane, port, rank, called, is_answered: false }
+        if needs_look {
+            state.look();
+        }
+        state.fill();
+        QueueTicket { queue: self.clone(), server: key, rank, called, is_answered: false }
     }
 }
 
-impl GuestClock {
+impl Watched {
     /// A quick server has many events between two ticks of the kernel's count, and is spared a reading for each.
-    fn read(&mut self, queue: &GuestQueue) -> Moment {
-        let at = queue.env.now();
+    fn now(&mut self) -> Moment {
+        let at = self.env.now();
         if self.read_at.is_none_or(|then| at >= then + GUEST_LOOK_INTERVALS.start) {
-            (self.read_at, self.cpu_time) = (Some(at), self.cpu_time.max(queue.guest.cpu_time()));
+            (self.read_at, self.cpu_time) = (Some(at), self.cpu_time.max(self.gauge.cpu_time()));
         }
         Moment { at, clock: self.cpu_time + self.reading_time }
     }
 
-    /// A guest that waits for the bucket may be about to compute, so it is neither idle nor is its clock stopped.
-    fn look(&mut self, queue: &GuestQueue) -> (Moment, bool) {
-        let (activity, now) = (queue.guest.activity(), queue.env.now());
+    /// A guest that waits for the bucket may be about to compute, so it is not idle, and its clock runs on.
+    fn is_idle(&mut self) -> bool {
+        let (activity, now) = (self.gauge.activity(), self.env.now());
         let passed = now - std::mem::replace(&mut self.looked_at, now);
         if activity == GuestActivity::Reading {
             self.reading_time += passed.min(GUEST_LOOK_INTERVALS.end);
         }
-        (self.read(queue), activity == GuestActivity::Idle)
+        activity == GuestActivity::Idle
     }
 }
 
-impl LaneQueue {
+impl State {
     /// Admits as many requests as the guest has room for. Servers take turns by their oldest requests.
-    fn fill(&mut self, lane: Lane, clock: &mut GuestClock, queue: &GuestQueue) {
-        let now = queue.env.now();
-        while self.inside < lane.bound {
-            let ready = self.servers.values_mut().filter_map(|it| Some((it.next_rank(now)?, it)));
-            let Some((_, server)) = ready.min_by_key(|(rank, _)| *rank) else { return };
+    fn fill(&mut self) {
+        let (now, Self { guest, servers, lanes, .. }) = (self.guest.env.now(), self);
+        loop {
+            let open = servers.iter_mut().filter(|((lane, _), _)| lanes[lane].inside < lane.bound);
+            let ready = open.filter_map(|((lane, _), it)| Some((it.next_rank(now)?, lane, it)));
+            let Some((_, lane, server)) = ready.min_by_key(|(rank, ..)| *rank) else { return };
             let number = server.call_next();
-            server.limit.iter_mut().for_each(|it| it.on_admitted(number, clock.read(queue)));
-            self.inside += 1;
+            server.limit.iter_mut().for_each(|it| it.on_admitted(number, guest.now()));
+            lanes.entry(*lane).or_default().inside += 1;
             metrics::gauge!("roost_requests_in_guests").increment(1);
         }
     }
 
-    fn server(&mut self, port: Option<u16>) -> &mut ServerQueue {
-        self.servers.get_mut(&port).expect("a queue outlasts its tickets")
+    /// Shows every server what the guest is doing, since they share its processors. Looks get rarer while that stays so.
+    fn look(&mut self) {
+        let (is_idle, now) = (self.guest.is_idle(), self.guest.now());
+        let mut limits = self.servers.values().filter_map(|it| it.limit.as_ref());
+        let has_delivered = limits.clone().any(GuestLimit::has_delivered);
+        let look = match is_idle {
+            true => Look::Idle { is_settled: !limits.any(GuestLimit::has_unseen) },
+            false if limits.any(|it| it.may_be_serving(now)) => Look::Serving,
+            false => Look::Unexplained,
+        };
+        for ServerQueue { limit, waiting, .. } in self.servers.values_mut() {
+            limit.iter_mut().for_each(|it| it.on_look(now, look, !waiting.is_empty()));
+        }
+        let interval =
+            if is_idle && has_delivered { Duration::ZERO } else { 2 * self.look_interval };
+        self.look_after(interval.clamp(GUEST_LOOK_INTERVALS.start, GUEST_LOOK_INTERVALS.end));
+    }
+
+    fn look_after(&mut self, interval: Duration) {
+        let next_look = self.guest.env.now() + interval;
+        if next_look < self.next_look {
+            let watchers = self.servers.values().filter_map(|it| it.waiting.values().next());
+            watchers.for_each(|it| it.notify_one());
+        }
+        (self.next_look, self.look_interval) = (next_look, interval);
+    }
+
+    fn server(&mut self, ticket: &QueueTicket) -> &mut ServerQueue {
+        self.servers.get_mut(&ticket.server).expect("a queue outlasts its tickets")
+    }
+
+    fn lane(&mut self, ticket: &QueueTicket) -> &mut LaneUse {
+        self.lanes.entry(ticket.server.0).or_default()
     }
 }
 
@@ -206,6 +241,14 @@ impl ServerQueue {
         rank.1
     }
 
+    /// If a refusal gave more than its own turn away, it would make others late, and those still others.
+    fn leave_unserved(&mut self, rank: Rank, is_refused: bool) {
+        let turns = self.turns_for_newest + if is_refused { 1 } else { TURNS_PER_HANG_UP };
+        self.turns_for_newest = turns.min(TURNS_PER_HANG_UP.pow(2));
+        self.limit.iter_mut().filter(|_| is_refused).for_each(GuestLimit::on_refused);
+        self.remove(rank);
+    }
+
     fn remove(&mut self, rank: Rank) -> Arc<Notify> {
         let called = self.waiting.remove(&rank).expect("it is waiting");
         match self.waiting.first_key_value() {
@@ -215,32 +258,18 @@ impl ServerQueue {
         }
         called
     }
-
-    /// Looks at the guest if that is due. The looks get rarer while it stays busy.
-    fn watch(&mut self, clock: &mut GuestClock, queue: &GuestQueue) {
-        let Some(limit) = self.limit.as_mut().filter(|_| queue.env.now() >= self.next_look) else {
-            return;
-        };
-        let ((now, is_idle), intervals) = (clock.look(queue), GUEST_LOOK_INTERVALS);
-        limit.on_look(now, is_idle);
-        let wanted = if is_idle { Duration::ZERO } else { 2 * self.look_interval };
-        let is_worth_it = !is_idle || limit.has_room(now.at) || limit.has_delivered();
-        self.look_interval =
-            if is_worth_it { wanted.clamp(intervals.start, intervals.end) } else { intervals.end };
-        self.next_look = now.at + self.look_interval;
-    }
 }
 
 impl QueueTicket {
     /// Whether the request has yet to get its turn.
     pub(crate) fn is_waiting(&self) -> bool {
-        self.with_lane(|lane, _| lane.server(self.port).waiting.contains_key(&self.rank))
+        self.queue.0.lock().server(self).waiting.contains_key(&self.rank)
     }
 
     /// Waits until the guest may be given the request, unless that would leave it no time to get there.
     pub(crate) async fn turn(&self) -> Result<()> {
-        let (env, last_moment) = (&self.queue.env, self.last_moment());
-        while let Some(next_look) = self.with_lane(|lane, clock| self.step(lane, clock)) {
+        let (env, last_moment) = (self.queue.0.lock().guest.env.clone(), self.last_moment());
+        while let Some(next_look) = self.watch() {
             if env.now() >= last_moment {
                 metrics::counter!("roost_requests_shed_total").increment(1);
                 return Err(Code::Overloaded.because("the guest is busy with other requests"));
@@ -250,20 +279,17 @@ impl QueueTicket {
         Ok(())
     }
 
-    /// Says when the request is next to look at the guest, unless it has been admitted.
-    fn step(&self, lane: &mut LaneQueue, clock: &mut GuestClock) -> Option<Instant> {
-        let (has_places, server) = (lane.inside < self.lane.bound, lane.server(self.port));
-        server.waiting.get(&self.rank)?;
-        if server.limit.is_none() || server.waiting.keys().next() != Some(&self.rank) {
-            return Some(self.rank.0);
+    /// Looks at the guest if that falls to this request, and says when it next does, unless it has been admitted.
+    fn watch(&self) -> Option<Instant> {
+        let mut state = self.queue.0.lock();
+        let ServerQueue { limit, waiting, .. } = state.server(self);
+        let is_watcher = limit.is_some() && waiting.keys().next() == Some(&self.rank);
+        if is_watcher && state.guest.env.now() >= state.next_look {
+            state.look();
+            state.fill();
         }
-        if !has_places {
-            return Some(self.queue.env.now() + GUEST_LOOK_INTERVALS.end);
-        }
-        server.watch(clock, &self.queue);
-        let next_look = server.next_look;
-        lane.fill(self.lane, clock, &self.queue);
-        lane.server(self.port).waiting.contains_key(&self.rank).then_some(next_look)
+        let until = if is_watcher { state.next_look } else { self.rank.0 };
+        state.server(self).waiting.contains_key(&self.rank).then_some(until)
     }
 
     fn last_moment(&self) -> Instant {
@@ -272,64 +298,56 @@ impl QueueTicket {
 
     /// Tells the oldest request in the guest to make room, if the lane is full.
     pub(crate) fn evict_oldest(&self) {
-        self.with_lane(|lane, _| {
-            (lane.inside >= self.lane.bound).then(|| lane.eviction.notify_one())
-        });
+        let mut state = self.queue.0.lock();
+        let lane = state.lane(self);
+        (lane.inside >= self.server.0.bound).then(|| lane.eviction.notify_one());
     }
 
     /// Completes when this request is told so.
     pub(crate) async fn eviction(&self) {
-        self.with_lane(|lane, _| lane.eviction.clone()).notified().await;
+        let eviction = self.queue.0.lock().lane(self).eviction.clone();
+        eviction.notified().await;
     }
 
     /// Says that the request now has its connection to the guest.
     pub fn mark_delivered(&self) {
-        self.with_lane(|lane, _| {
-            lane.server(self.port).limit.iter_mut().for_each(|it| it.on_delivered(self.rank.1));
-        });
+        self.queue
+            .0
+            .lock()
+            .server(self)
+            .limit
+            .iter_mut()
+            .for_each(|it| it.on_delivered(self.rank.1));
     }
 
     /// Says that the guest is done with the request. Without this, it is taken to work on.
     pub fn mark_answered(&mut self) {
         self.is_answered = true;
     }
-
-    fn with_lane<T>(&self, act: impl FnOnce(&mut LaneQueue, &mut GuestClock) -> T) -> T {
-        let State { clock, lanes, .. } = &mut *self.queue.state.lock();
-        act(lanes.get_mut(&self.lane).expect("a lane is never removed"), clock)
-    }
 }
 
 impl Drop for QueueTicket {
     fn drop(&mut self) {
-        self.with_lane(|lane, clock| {
-            let server = lane.server(self.port);
-            server.tickets -= 1;
-            if server.waiting.contains_key(&self.rank) {
-                // If a refusal gave more than its own turn away, it would make others late, and those still others.
-                let is_refused = self.queue.env.now() >= self.last_moment();
-                let turns =
-                    server.turns_for_newest + if is_refused { 1 } else { TURNS_PER_HANG_UP };
-                server.turns_for_newest = turns.min(TURNS_PER_HANG_UP.pow(2));
-                return drop(server.remove(self.rank));
+        let mut state = self.queue.0.lock();
+        let State { guest, servers, .. } = &mut *state;
+        let server = servers.get_mut(&self.server).expect("a queue outlasts its tickets");
+        server.tickets -= 1;
+        if server.waiting.contains_key(&self.rank) {
+            return server.leave_unserved(self.rank, guest.env.now() >= self.last_moment());
+        }
+        if let Some(limit) = &mut server.limit {
+            match self.is_answered {
+                true => limit.on_answered(self.rank.1, guest.now()),
+                false => limit.on_dropped(self.rank.1),
             }
-            if let Some(limit) = &mut server.limit {
-                match self.is_answered {
-                    true => limit.on_answered(self.rank.1, clock.read(&self.queue)),
-                    false => limit.on_dropped(self.rank.1),
-                }
-                // A guest that has run dry is about to be idle, and must not be left so.
-                if !limit.has_delivered()
-                    && let Some(watcher) = server.waiting.values().next()
-                {
-                    (server.next_look, server.look_interval) = Default::default();
-                    watcher.notify_one();
-                }
+            // A guest that has run dry is about to be idle, and must not be left so.
+            if !limit.has_delivered() {
+                state.look_after(Duration::ZERO);
             }
-            lane.inside -= 1;
-            metrics::gauge!("roost_requests_in_guests").decrement(1);
-            lane.fill(self.lane, clock, &self.queue);
-        });
+        }
+        state.lane(self).inside -= 1;
+        metrics::gauge!("roost_requests_in_guests").decrement(1);
+        state.fill();
     }
 }
 

@@ -201,6 +201,34 @@ async fn two_overloaded_lanes_do_not_open_each_others_limits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_server_that_sleeps_is_served_in_full_beside_an_overloaded_one() {
+    let guest = Guest::new(1);
+    let other = async |number: u32| {
+        guest.env.sleep(number * 25 * MS).await;
+        let Ok(mut ticket) = guest.enter(81).await else { return };
+        guest.compute(50).await;
+        ticket.mark_answered();
+    };
+    let sleepers = guest.longest_wait_of_sleepers(50 * MS, 700 * MS);
+    let (waited, _) = tokio::join!(sleepers, join_all((0..2000).map(other)));
+    assert!(waited < 5 * SECOND, "one waited {waited:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_server_is_held_to_a_few_requests_again_once_a_build_has_ended() {
+    let guest = Guest::that_is(Busy, 1).await;
+    let build = async {
+        guest.env.sleep(SECOND).await;
+        *guest.processor.cpu_time.lock() += 4 * SECOND;
+        guest.begin(Idle);
+        guest.env.sleep(20 * SECOND).await;
+        guest.most_inside.store(0, Relaxed);
+    };
+    tokio::join!(build, join_all((0..1200).map(|n| guest.ask(n * 30 * MS, guest.compute(100)))));
+    assert_eq!(guest.most_inside.load(Relaxed), 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_guest_is_given_little_more_for_clients_that_give_up() {
     let guest = Guest::new(1);
     let impatient = async |number: u32| {
@@ -315,8 +343,10 @@ async fn of_a_burst_all_that_fits_in_the_deadline_is_served_and_the_rest_is_refu
     let outcomes = join_all((0..1000).map(|_| guest.ask_to_sleep(Duration::ZERO, 20 * MS))).await;
     assert!(outcomes.iter().flatten().count() >= 430);
     assert!(outcomes.iter().all(|it| it.is_ok() || *it == Err(REQUEST_DEADLINE - WORK_AHEAD)));
-    let lane = &guest.queue.state.lock().lanes[&guest.lane];
-    assert!(lane.inside == 0 && lane.servers.values().all(|it| it.tickets == 0));
+    let state = guest.queue.0.lock();
+    assert!(
+        state.lanes[&guest.lane].inside == 0 && state.servers.values().all(|it| it.tickets == 0)
+    );
 }
 
 /// P3300.
