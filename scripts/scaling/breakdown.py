@@ -21,6 +21,7 @@ def of_phase(it: Figures) -> Iterator[Row]:
     yield from computers(it)
     yield from hosts_waited(it)
     yield from slowest_wakes(it)
+    yield from memory(it)
 
 
 def quantiles(seconds: Iterable[float]) -> str:
@@ -168,6 +169,19 @@ def hosts_waited(it: Figures) -> Iterator[Row]:
     calls = (f"{name}s {average('roost_bucket_call_seconds', waiting, name)}" for name in ("get", "list", "put"))
     queued_s = total("roost_bucket_queued_microseconds_total", waiting) / 1e6
     yield Row("the bucket's calls that requests waited for", f"{', '.join(calls)}; {queued_s:,.0f} s in queues")
+
+
+def memory(it: Figures) -> Iterator[Row]:
+    peaks = []
+    for file in it.of("hosts"):
+        samples = (sample for sample in file["samples"] if it.phase.at < sample["at"] <= it.phase.until)
+        if peak := max(samples, key=lambda sample: sample["peak_mb"], default=None):
+            peaks.append((peak, file["me"]))
+    peaks.sort(key=lambda peak: peak[0]["peak_mb"])
+    for what, (sample, computer) in zip(("median", "largest"), peaks[len(peaks) // 2 :][:1] + peaks[-1:], strict=False):
+        gauges = ", ".join(f"{name} {figure}" for name, figure in sample.get("largest", {}).items())
+        figure = f"{sample['peak_mb']} MB at {sample['at'] - it.phase.at} s: {gauges}; on {condition(it, computer)}"
+        yield Row(f"a host's peak memory, on the {what} computer", figure)
 
 
 def slowest_wakes(it: Figures) -> Iterator[Row]:

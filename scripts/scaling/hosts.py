@@ -30,6 +30,8 @@ EXCERPTS, EXCERPT_LINES = 2, 25
 ROUTINE = re.compile(r"roost::audit|took over")
 # The counters, and the totals of the histograms.
 RISING = re.compile(r"_(total|sum|count)\b")
+# What may explain a host's memory. These are kept of each computer's largest host.
+TAKING_MEMORY = ("ready", "machines", "machines_running", "requests_held", "unsaved_bytes", "gossip_rows", "gossip_hints")
 # The caches may take this share of the disk that is free at first.
 CACHE_SHARE, MOST_CACHE_MIB = 0.75, 4096
 DEFAULT_SLOTS = 1000
@@ -236,20 +238,23 @@ class Hosts(Role):
         self.start(ended)
         pids = [self.hosts[host].pid() for host in running]
         readings = self.pool.map(read_metrics, map(self.fleet.slot, running))
-        counters, gossip, states, readable = collections.Counter(), {}, {}, []
+        counters, gossip, states, readable = collections.Counter(), {}, {}, {}
         for host, pid, values in zip(running, pids, readings):
             if values and pid == self.hosts[host].pid():
                 rises = self.rises(host, values)
                 counters.update(rises)
                 gossip[host] = rises.get("roost_gossip_sent_bytes_total", 0)
                 states[host] = [int(values.get(name, 0)) for name in ("roost_ready", "roost_machines")]
-                readable.append(values)
+                readable[host] = values
+        peak_mb, largest = max(zip(map(take_peak_mb, pids), running), default=(0, None))
+        explaining = {name: round(readable[largest].get(f"roost_{name}", 0)) for name in TAKING_MEMORY if largest in readable}
         return {
             "counters": {name: round(rise, 3) for name, rise in counters.items()},
             "gossip": gossip,
             "states": states,
-            "peak_mb": max(map(take_peak_mb, pids), default=0),
-            **summarise(readable),
+            "peak_mb": peak_mb,
+            "largest": {"host": largest, **explaining},
+            **summarise(readable.values()),
         }
 
     def rises(self, host, values):
