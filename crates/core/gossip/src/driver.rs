@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use roost_types::codec::Format;
@@ -14,12 +15,13 @@ use tokio::sync::Notify;
 
 use crate::compression::{bundle, unbundle};
 use crate::copy_pace::CopyPace;
+use crate::hash;
 use crate::message::{Delta, Fleet, Id, Reply, Request, Seq, size_of};
 use crate::meters::Meters;
 use crate::protocol::Protocol;
 use crate::tuning::{
-    LOCAL_ROWS_PER_PAGE, MAX_COPY_ATTEMPTS, MAX_HOSTS_ASKED, MAX_PAGES, PAGE_BYTES, PAGE_TIMEOUT,
-    SEARCH_TIMEOUT,
+    COPY_LANES, LOCAL_ROWS_PER_PAGE, MAX_COPY_ATTEMPTS, MAX_HOSTS_ASKED, MAX_PAGES, PAGE_BYTES,
+    PAGE_TIMEOUT, SEARCH_TIMEOUT,
 };
 
 struct State {
@@ -204,7 +206,7 @@ impl Driver {
             let Some((source, fleet)) = self.find_source(&mut candidates).await else { break };
             self.step(|protocol, now| protocol.on_fleet(fleet, now));
             // In this order no row is missed that the source sends meanwhile.
-            if copy.local_rows_from(source).await && copy.rows_from(source).await {
+            if copy.local_rows_from(source).await && copy.all_rows_from(source).await {
                 self.step(|protocol, _| protocol.caught_up = true);
                 return true;
             }
@@ -241,19 +243,30 @@ impl Driver {
     }
 }
 
+/// The version that a lane gives for the other lanes' authors, so as to be sent nothing of theirs. It
+/// is not `Seq::MAX`, by which a caller names itself.
+const NOT_WANTED: Seq = u32::MAX as Seq;
+
 /// A copy by calls that is under way, until this is dropped.
-struct Copying(Arc<Driver>);
+struct Copying {
+    driver: Arc<Driver>,
+    /// Pages are merged one at a time, since each merge would only wait for the replica's lock.
+    merging: tokio::sync::Mutex<()>,
+}
+
+/// How far a copy has got with each author.
+type Fetched = BTreeMap<IncarnationId, Seq>;
 
 impl Copying {
     fn begin(driver: &Arc<Driver>) -> Self {
         driver.state.write().protocol.copying += 1;
-        Self(driver.clone())
+        Self { driver: driver.clone(), merging: Default::default() }
     }
 
     /// Takes as hints the rows that `peer` lists and has not passed on, and says whether it got to
     /// the end.
     async fn local_rows_from(&self, peer: SocketAddr) -> bool {
-        let (driver, mut after) = (&self.0, None);
+        let (driver, mut after) = (&self.driver, None);
         for _ in 0..MAX_PAGES {
             let deadline = driver.env.now() + PAGE_TIMEOUT;
             let reply = driver.call(peer, Request::LocalRows(after), deadline).await;
@@ -270,21 +283,65 @@ impl Copying {
         false
     }
 
-    /// Fetches page after page, and says whether it got to the end. Each page is merged off the serving
-    /// threads, while the peer builds the next.
+    /// Copies what this host lacks, and says whether it got to the end.
     #[roost_types::boxed]
     async fn rows_from(&self, peer: SocketAddr) -> bool {
-        let driver = &self.0;
-        driver.meters.copies.increment(1);
-        let mut fetched = BTreeMap::from([(driver.read().me.id, Seq::MAX)]);
-        let mut page = self.page_after(&fetched, peer).await;
+        let nothing = self.nothing_fetched();
+        self.driver.meters.copies.increment(1);
+        let first = self.page_after(&nothing, peer).await;
+        self.pages_from(first, nothing, peer).await
+    }
+
+    /// The same for a newcomer, which may lack thousands of pages. Each is a round trip, so it divides
+    /// the authors into lanes and fetches those side by side.
+    ///
+    /// Meanwhile a row can pass to an author whose lane has ended, and a lane can fail. So only the last
+    /// pass, over all authors, says whether the copy is whole.
+    #[roost_types::boxed]
+    async fn all_rows_from(&self, peer: SocketAddr) -> bool {
+        let nothing = self.nothing_fetched();
+        self.driver.meters.copies.increment(1);
+        let mut first = self.page_after(&nothing, peer).await;
+        if let Some(Reply::Page { more: true, .. }) = first {
+            let authors =
+                Vec::from_iter(self.driver.read().members.all().map(|it| it.incarnation.id));
+            let lanes = (0..COPY_LANES).map(|lane| {
+                let others = authors.iter().filter(|&&it| hash::part(it, COPY_LANES) != lane);
+                let fetched = others.map(|&it| (it, NOT_WANTED)).chain(nothing.clone()).collect();
+                async move {
+                    self.pages_from(self.page_after(&fetched, peer).await, fetched, peer).await
+                }
+            });
+            join_all(lanes).await;
+            first = self.page_after(&nothing, peer).await;
+        }
+        self.pages_from(first, nothing, peer).await
+    }
+
+    fn nothing_fetched(&self) -> Fetched {
+        [(self.driver.read().me.id, Seq::MAX)].into()
+    }
+
+    /// Merges a `page` and those that follow it, and says whether it got to the end. Each is merged off
+    /// the serving threads, while the peer builds the next.
+    #[roost_types::boxed]
+    async fn pages_from(
+        &self,
+        mut page: Option<Reply>,
+        mut fetched: Fetched,
+        peer: SocketAddr,
+    ) -> bool {
+        let driver = &self.driver;
         for _ in 0..MAX_PAGES {
             let Some(Reply::Page { deltas, more }) = page else { return false };
             fetched.extend(
                 deltas.iter().map(|it| (it.author.into(), it.after.saturating_add(it.span))),
             );
             let merger = driver.clone();
-            let merging = driver.env.offload(move || merger.merge_page(&deltas));
+            let merging = async {
+                let _turn = self.merging.lock().await;
+                driver.env.offload(move || merger.merge_page(&deltas)).await
+            };
             if !more {
                 merging.await;
                 return true;
@@ -298,22 +355,18 @@ impl Copying {
     }
 
     /// Asks for what follows both this host's versions and those that it has `fetched`.
-    async fn page_after(
-        &self,
-        fetched: &BTreeMap<IncarnationId, Seq>,
-        peer: SocketAddr,
-    ) -> Option<Reply> {
+    async fn page_after(&self, fetched: &Fetched, peer: SocketAddr) -> Option<Reply> {
         let mut versions = fetched.clone();
-        for (author, version) in self.0.read().replica.versions() {
+        for (author, version) in self.driver.read().replica.versions() {
             versions.entry(author).and_modify(|it| *it = version.max(*it)).or_insert(version);
         }
         let versions = versions.into_iter().map(|(author, it)| (author.into(), it)).collect();
-        self.0.call(peer, Request::Page(versions), self.0.env.now() + PAGE_TIMEOUT).await
+        self.driver.call(peer, Request::Page(versions), self.driver.env.now() + PAGE_TIMEOUT).await
     }
 }
 
 impl Drop for Copying {
     fn drop(&mut self) {
-        self.0.state.write().protocol.copying -= 1;
+        self.driver.state.write().protocol.copying -= 1;
     }
 }

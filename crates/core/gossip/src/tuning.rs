@@ -84,6 +84,9 @@ pub const MAX_HOSTS_ASKED: u32 = 25;
 pub const MAX_COPY_ATTEMPTS: usize = 3;
 /// The size of one page of a copy.
 pub const PAGE_BYTES: usize = 64 << 10;
+/// How many pages a newcomer asks for at a time. Merging one takes about 5 ms, so that keeps it busy
+/// while a round trip takes up to 40.
+pub const COPY_LANES: usize = 8;
 /// How many hints and unsent rows one page has, which makes it about as large.
 pub const LOCAL_ROWS_PER_PAGE: usize = 512;
 /// How many pages a host gives its members in a second, which is about a megabyte. A large replica gets

@@ -1,5 +1,6 @@
 //! Whole fleets of [`roost_gossip::Gossip`] on virtual time. No limit here is one of real time.
 
+mod copies;
 mod deletion;
 mod floods;
 mod junk;
