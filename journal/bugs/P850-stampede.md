@@ -9,6 +9,7 @@ Survivors now [pace their takeovers and starts](../decisions/stampede.md#a-pace-
 
 The pace [now follows the waits for a thread](../decisions/cpu-scheduler.md#the-pace-of-takeovers), so a survivor with time to spare is no longer held to 50 machines a second.
 On two cores no pace can help: in the simulator 1,000 rescues need about 11 s of CPU, and have 7 s in which to end. Only a lower priority for a rescue's work on the host's threads could, and that was not tried.
+There the other wakes' p99 goes from 8 ms to 750 or 840, by the schedule. The bucket is not what they wait for: [prefetching sooner](../decisions/large-failovers.md) did not help them.
 
 ## Known issue
 

@@ -11,6 +11,9 @@ Their faults were [run again on one computer](../runs/faults-at-peak.md#again-on
 Emulated Linux machines took 22 s to answer at p99 if the survivors were half busy. Idle sleeps now [give way to a rescue](../decisions/cpu-scheduler.md), and that is 8 to 15 s in the simulator:
 `half_busy_survivors_serve_a_lost_hosts_linux_machines_and_keep_their_own_wakes_quick`. [What is left](../decisions/cpu-scheduler.md#what-is-a-true-limit) is mostly the CPU that the restores need.
 
+Takeovers now [prefetch whenever the bucket has room](../decisions/large-failovers.md). After a wipe at 1.4 times the peak, that took the simulator's p99 from 15.3 to 12.6 s, and its refusals from 5,366 to 1,758.
+That entry also counts what a lost zone of 200 hosts asks of the bucket: some 500,000 calls for its backlog, which the fleet made at up to 93,000 a second.
+
 ## Known issue
 
 If every host is lost at the peak, and the bucket cannot send all that the cold wakes need, machines answer late and some requests are refused for over 30 s.

@@ -103,8 +103,7 @@ fn a_paced_failover_is_in_time_on_a_bucket_that_has_become_slow() {
 
 /// P1583.
 #[test]
-#[should_panic(expected = "the failover was late")]
-fn known_bug_a_paced_failover_is_in_time_while_every_call_takes_800_ms() {
+fn a_paced_failover_is_in_time_while_every_call_takes_800_ms() {
     scenario_times(48, quick_bucket(), async |world| {
         let last = failover(world, 400, 800, Slow::Always, Survivors::WakeTheirOwn).await;
         assert!(last < seconds(10), "the failover was late");

@@ -7,9 +7,9 @@ use roost_fence::index::Intent;
 use roost_fence::log::{Fenced, Log, Tail, Writer};
 use roost_fence::record::{Machine, Record, Snapshot, State};
 use roost_store::{Class, Work};
-use roost_types::tuning::REQUEST_DEADLINE;
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
 use roost_types::{
-    Code, Epoch, EventKind, Incarnation, IncarnationId, Instant, LogName, Name, Row, WentBack,
+    Code, Epoch, EventKind, Incarnation, IncarnationId, Instant, LogName, Name, Row, Task, WentBack,
 };
 
 use super::context::{ActorContext, lapsed};
@@ -169,7 +169,7 @@ impl ActorContext {
         if saved.memory.live_bytes() >= MIN_BORROWED_BYTES {
             machines.host.homes.lenders.note_takeover(&self.name, machine.owner.is_none());
         }
-        let prefetched = self.prefetch_for(message, machine, &saved);
+        let (prefetched, _awaiting_headroom) = self.prefetch_for(message, machine, &saved).unzip();
         let may_have_lost = self.may_have_lost_state(machine).await?;
         let awaits_guest = self.awaits_guest(machine);
         let state = self.claimed_state(last, machine, saved, may_have_lost, awaits_guest);
@@ -423,22 +423,31 @@ impl ActorContext {
 
     /// Prefetches what the wake that follows will need, while the claim is being written. This
     /// only fills the cache, so it needs no right to the machine. The claim may be refused, so a
-    /// bucket with no headroom is spared these reads.
+    /// bucket with no headroom is spared these reads. They begin once it has some, unless the task has
+    /// been dropped by then.
     fn prefetch_for(
         &self,
         message: &Message,
         machine: &Machine,
         saved: &Snapshot,
-    ) -> Option<Spaces> {
+    ) -> Option<(Spaces, Task)> {
         let (machines, settings) = (&self.machines, &machine.settings);
         let is_request = |it: &Message| matches!(it, Message::Request { .. });
         let is_move = matches!(message.command(), Some(Command::Take { from: Some(_), .. }));
         let wakes = is_request(message)
             || is_move && (machine.keeps_running || self.mailbox.has(is_request));
-        (wakes && machines.host.parts.bucket.limiter().has_headroom(Work::Takeover)).then(|| {
+        wakes.then(|| {
             let spaces = Spaces::open(&machines.services, &self.name, settings, saved);
-            machines.env.spawn(spaces.clone().prefetch());
-            spaces
+            let (env, limiter) =
+                (machines.env.clone(), machines.host.parts.bucket.limiter().clone());
+            let prefetch = spaces.clone().prefetch();
+            let awaiting_headroom = machines.env.spawn_owned(async move {
+                while !limiter.has_headroom(Work::Takeover) {
+                    env.sleep(SHORT_PAUSE).await;
+                }
+                env.spawn(prefetch);
+            });
+            (spaces, awaiting_headroom)
         })
     }
 }
