@@ -77,6 +77,7 @@ mod usage;
 mod volume_forks;
 mod waiting;
 mod waiting_requests;
+mod wake_places;
 mod warm_moves;
 mod ways_to_renew;
 mod webhooks;

@@ -109,9 +109,7 @@ impl Spaces {
         };
         let runs = [PageRun { first: 0, count: length.div_ceil(PAGE_BYTES) as u32 }];
         let mut pages = vec![0; length.next_multiple_of(PAGE_BYTES)];
-        // The working set and the disks' maps are needed next, so they are fetched at the same time.
-        let devices = self.devices.read_or_stall(&runs, &mut pages);
-        futures::join!(devices, self.memory.prefetch(), self.prefetch_disks()).0?;
+        self.devices.read_or_stall(&runs, &mut pages).await?;
         pages.truncate(length);
         Ok(pages.into())
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{OptionFuture, join, select};
 use roost_driver::{CpuMeter, GuestError, Launch};
 use roost_fence::log::Writer;
 use roost_fence::record::Resume;
@@ -310,7 +311,7 @@ impl Owner<'_> {
         let (fetches, cpu) = (self.spaces.fetches(), CpuMeter::default());
         let at_rest = || cpu.read().zip(Some(self.spaces.fetches()));
         let in_a_read = || at_rest().filter(|_| self.spaces.is_being_read());
-        let mut idle = std::pin::pin!(futures::future::select(
+        let mut idle = std::pin::pin!(select(
             Box::pin(until_idle(&machines.env, IDLE_START_AFTER, at_rest)),
             Box::pin(until_idle(&machines.env, WORK_CHECK_INTERVAL, in_a_read)),
         ));
@@ -331,8 +332,11 @@ impl Owner<'_> {
     async fn load_devices(&self, resume: Option<&Resume>) -> Result<Option<Bytes>, RouteError> {
         self.spaces.forget_damage();
         let Some(resume) = resume else { return Ok(None) };
-        let loading = self.env.timeout(START_TIMEOUT, self.spaces.load_devices(&resume.devices));
-        let loaded = loading.await.map_err(|late| self.cannot_start(late, RouteError::Later))?;
+        let (spaces, is_probe) = (&self.spaces, Cost::of(self.settings().needs()) == Cost::Thread);
+        let ahead = (!is_probe).then(|| join(spaces.memory.prefetch(), spaces.prefetch_disks()));
+        let loading = join(spaces.load_devices(&resume.devices), OptionFuture::from(ahead));
+        let loaded = self.env.timeout(START_TIMEOUT, loading).await;
+        let (loaded, _) = loaded.map_err(|late| self.cannot_start(late, RouteError::Later))?;
         loaded.map(Some).map_err(|error| self.cannot_start(error, RouteError::Failed))
     }
 
