@@ -20,7 +20,7 @@ All guests were emulated. A fleet is six hosts of one core with 72 machines, at 
 The fastest tenth of the calls took 21 to 32 ms for a request or an edit, and 69 to 79 ms for a command, waits included. So the limit for the mix is at most 32 ms, and a call cost 84.
 
 **The last calls were last because their machines had been moved.** The third and fourth most popular answered in under a second on their first hosts, once a passing backlog had cleared. Their hosts then shed them for pressure, both to the host of the most popular.
-Each needed a new emulator there, whose translation takes 1.5 to 3 s of CPU, and got a fifth of a core for it while its requests kept coming. Neither recovered, and the third machine's wait rose to 9 s.
+Each needed a new emulator there, whose translation takes 1.5 to 3 s of CPU, and had to share the core for that while its requests kept coming. Neither recovered, and the third machine's wait rose to 9 s.
 
 So the machines were busy, and did not wait for each other. In 32 further fleets a thaw never waited over 7 ms for each call in the scheduler. **We had expected those queues to matter, and they do not.**
 
@@ -40,7 +40,7 @@ Calls were counted for 24 s in each phase. The first four rows each add to the o
 | · and slices of 0.3 ms for the hosts' and QEMU's own threads | 30, 1.7, 1.3, 0.7 | 31, 0, 0, 0 | 232, 108, 3, 46 | ?, 30, 22, 30 | 123, 131, 109, 122 |
 | · those slices, and guests nicer by five | 4.9, 3.7, 1.8, 0.9 | none | 292, 120, 45, 124 | 30, 30, 30, 30 | 191, 144, 124, 126 |
 
-- **Kept:** [no shedding](one-mover.md), [a new queue for guests](adaptive-concurrency.md), the share, and sleeps that are not put off. Putting them off saved the host 2 ms a call and cost the guests as much.
+- **Kept:** [no shedding](one-mover.md), [a new queue for guests](adaptive-concurrency.md), the share, and sleeps that are not put off. Putting them off saved the host 1 or 2 ms a call, and cost the guests more.
 - **Two rescues at once were worse** in every round, though their own wait fell by about half. We had expected a gain. On a full core the first ends later and the last no sooner, so one at a time stays.
 - **Favouring the threads that move packets was much worse.** It cut their waits by two thirds, as we had hoped, but a call then cost a fifth more CPU. Each preemption costs an emulator its caches. That pointed the other way, to [longer turns for guests](cpu-in-the-guest.md).
 
