@@ -63,9 +63,15 @@ const KERNEL_SETTINGS: [(&str, &str); 11] = [
     ("vm/stat_interval", "60"),
 ];
 
-/// The host queues the root disk's requests, so the guest need not sort or throttle them. An emulated
-/// guest would translate the code for that again at every sleep.
-const DISK_SETTINGS: [(&str, &str); 2] = [("scheduler", "none"), ("wbt_lat_usec", "0")];
+const ROOT_DISK_SETTINGS: [(&str, &str); 3] = [
+    // The host queues the disk's requests, so the guest need not sort or throttle them. An emulated
+    // guest would translate the code for that again at every sleep.
+    ("scheduler", "none"),
+    ("wbt_lat_usec", "0"),
+    // The host saves this disk as it was at one moment, with every write that it has answered. So a
+    // flush does nothing, and each commit of the journal would wait for two. A volume needs its flushes.
+    ("write_cache", "write through"),
+];
 
 /// Makes the system ready for its first process.
 pub fn system() -> anyhow::Result<()> {
@@ -87,9 +93,11 @@ pub fn system() -> anyhow::Result<()> {
     }
     // Keeps the network card's IPv6 timers out of every wake. `::1` still works.
     let _ = fs::write("/proc/sys/net/ipv6/conf/eth0/disable_ipv6", "1");
-    for (setting, value) in DISK_SETTINGS {
+    for (setting, value) in ROOT_DISK_SETTINGS {
         let _ = fs::write(format!("/sys/block/vda/queue/{setting}"), value);
     }
+    // A kernel that forbids this runs all the same.
+    let _ = stop_unused_timer();
     sys::bring_up("lo", None).context("cannot bring up lo")?;
     sys::bring_up("eth0", Some(GUEST)).context("cannot bring up eth0")?;
     sys::add_default_route(HOST).context("cannot add a route")?;
@@ -97,6 +105,14 @@ pub fn system() -> anyhow::Result<()> {
     File::create(AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o666))?;
     File::create(AGENT_AWAKE_LOCK)?.set_permissions(Permissions::from_mode(0o600))?;
     Ok(hosts::load()?)
+}
+
+/// QEMU's interval timer (PIT) runs from power-on, and a kernel that has no use for it leaves it so. It
+/// would wake two of QEMU's threads 36 times a second, which is most of what an idle guest costs.
+fn stop_unused_timer() -> std::io::Result<()> {
+    let timers = fs::read_dir("/sys/devices/system/clockevents")?.flatten();
+    let mut in_use = timers.flat_map(|it| fs::read_to_string(it.path().join("current_device")));
+    if in_use.any(|name| name.trim() == "pit") { Ok(()) } else { sys::stop_interval_timer() }
 }
 
 /// Makes the root filesystem and the volume ready.

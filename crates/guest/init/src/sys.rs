@@ -74,6 +74,30 @@ pub fn step_clock(by: Duration) -> io::Result<()> {
     }
 }
 
+/// Has the first channel of the PC's interval timer (PIT) count down once more, and then rest.
+pub fn stop_interval_timer() -> io::Result<()> {
+    #[cfg(target_arch = "x86_64")]
+    {
+        const COUNTER: u16 = 0x40;
+        const MODE: u16 = 0x43;
+        /// Channel 0, mode 0, and a count of two bytes.
+        const ONE_SHOT: u8 = 0x30;
+        // SAFETY: it takes only numbers.
+        let permit = |on| match unsafe { libc::ioperm(COUNTER.into(), 4, on) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        };
+        permit(1)?;
+        for (port, byte) in [(MODE, ONE_SHOT), (COUNTER, 0), (COUNTER, 0)] {
+            // SAFETY: this thread may use the port, and the device touches no memory.
+            unsafe { std::arch::asm!("out dx, al", in("dx") port, in("al") byte) };
+        }
+        // Every child would inherit the permission.
+        permit(0)?;
+    }
+    Ok(())
+}
+
 /// Ties this thread to one processor, and lets nothing else run there while this thread can.
 pub fn run_realtime_on(processor: usize) -> io::Result<()> {
     let mut only = CpuSet::new();

@@ -30,6 +30,7 @@ mod late_and_refused;
 mod limits;
 mod long_polls;
 mod operating;
+mod overhead;
 mod projects;
 mod reboot;
 mod recipes;
