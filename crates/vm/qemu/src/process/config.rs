@@ -59,7 +59,12 @@ impl VmConfig {
             true => {
                 format!("-add-fd fd={KVM_FD},set=1 -accel kvm,device=/dev/fdset/1 -cpu {model}")
             }
-            false => format!("-accel tcg,tb-size={TRANSLATION_MIB} -cpu {EMULATED_CPU}{more}"),
+            // An emulated processor is QEMU's own code, and can start a device's work itself. Handing that
+            // to the main loop takes a descriptor for each queue, which every turn of that loop polls.
+            false => format!(
+                "-accel tcg,tb-size={TRANSLATION_MIB} -cpu {EMULATED_CPU}{more}
+                 -global virtio-mmio.ioeventfd=off"
+            ),
         };
         let mut line = format!(
             "-S -nodefaults -no-user-config -no-reboot -display none {processor} -smp {cpus}
