@@ -63,6 +63,21 @@ pub fn fork_into_own_processes() -> io::Result<()> {
     }
 }
 
+/// Gives `thread` the policy `SCHED_BATCH`, unless the operator has chosen another than the usual one.
+pub fn schedule_as_batch(thread: rustix::process::Pid) -> io::Result<()> {
+    let id = thread.as_raw_pid();
+    // SAFETY: it takes only a number.
+    let policy = unsafe { libc::sched_getscheduler(id) };
+    if policy & !libc::SCHED_RESET_ON_FORK != libc::SCHED_OTHER {
+        return Ok(());
+    }
+    // SAFETY: all zeros is a valid `sched_param`, and the call only reads it.
+    match unsafe { libc::sched_setscheduler(id, policy | libc::SCHED_BATCH, &std::mem::zeroed()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// How much of what was written to a TCP socket has yet to be sent.
 pub fn unsent_bytes(socket: RawFd) -> io::Result<usize> {
     let mut bytes: libc::c_int = 0;

@@ -47,6 +47,8 @@ pub const KVM_HEALTH_INTERVAL: Duration = Duration::from_secs(1);
 pub const TRANSLATION_MIB: u32 = 256;
 /// About how much code one wake of an emulated guest translates.
 pub const WAKE_TRANSLATION_BYTES: u64 = 14 << 20;
+/// How long an emulated processor may keep a core that others want: about one request to a small server.
+pub const EMULATED_SLICE: Duration = Duration::from_millis(20);
 /// How much of the console is read at a time.
 pub const CONSOLE_READ_BYTES: usize = 8192;
 /// The pause after each read of the console, so that a guest that floods it slows only itself.

@@ -6,6 +6,7 @@ mod control_groups;
 mod passing_on;
 mod qmp;
 mod share;
+mod turns;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -13,6 +14,7 @@ use std::process::Stdio;
 use std::sync::{Arc, OnceLock};
 
 use roost_driver::{Console, Disk, GuestError, Launch};
+use rustix::process::Pid;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Interest};
 use tokio::net::UnixStream;
@@ -158,6 +160,10 @@ impl Qemu {
             }
             if let [only] = qmp.processor_threads().await?[..] {
                 files.pinning.processor.get_or_init(|| only);
+                if let Some(main_loop) = Pid::from_raw(pid as i32).filter(|_| !config.under_kvm) {
+                    // Where this is not allowed, the guest only takes more CPU time.
+                    let _ = turns::lengthen(main_loop, only);
+                }
             }
             let mapping = Mapping::find(pid, config.memory_pages, Some(tracker))?.into();
             let (lifecycle, _stop_when_dropped) = (lifecycle.clone(), stop_when_dropped);
