@@ -30,7 +30,7 @@ async fn an_idle_guest_seldom_wakes_its_qemu() {
 #[tokio::test]
 async fn a_guest_flushes_its_volume_and_not_its_root_disk() {
     let lab = Lab::with_linux(1).await;
-    succeeds(&mut lab.cli("volume create data --size-mib 64")).await;
+    lab.client(0).create_volume("data", 64).await.unwrap();
     lab.create_linux("vole", "--volume data").await;
     let script = r#"flushes() { read -r _ _ _ _ _ _ _ _ _ _ _ _ _ _ _ count _ </sys/block/$1/stat; echo $count; }
         root=$(flushes vda) volume=$(flushes vdb)
