@@ -17,8 +17,8 @@ To refuse every address but loopback would have stopped each fleet behind a bala
 
 ## Tests
 
-`doctor::neither_it_nor_a_host_accepts_plain_http_at_a_public_address_unless_told` runs both in network namespaces. `only_an_address_that_the_internet_routes_needs_tls` and
-`a_wildcard_is_as_public_as_the_addresses_that_it_covers` have more addresses.
+`doctor::neither_it_nor_a_host_accepts_plain_http_from_other_computers_unless_told` runs both in network namespaces.
+Since [S3293](S3293-private-address-needs-no-tls.md), the same goes for private addresses.
 
 ## Cost
 

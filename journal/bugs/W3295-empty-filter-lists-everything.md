@@ -1,6 +1,6 @@
 # W3295. An empty `project` or `host` lists every machine
 
-**State:** open
+**State:** fixed
 
 **Found by:** a separate review of `a353ee4d`.
 
@@ -8,11 +8,14 @@
 
 The list's filter leaves out any empty value but a label's and `outdated`, for clients that send a form's blank fields.
 
-## What was tried
+## Fix
 
-No fix has been tried yet.
+A blank `host` or `project` gets 400. A blank `state` or `search` still means none, since neither says whose machines are meant.
 
-## Known issue
+## Test
 
-`GET /v1/machines?project=` lists every machine that the token can see, where 400 is due, and so does `?host=`. Check your variables before you delete what a list gives.
-`testing/blackbox/known-bugs/run W3295` shows it.
+`a_list_by_a_blank_host_or_project_is_refused`
+
+## Cost
+
+A client that sends `?host=` to mean any host has to leave the parameter out.

@@ -8,7 +8,8 @@ bucket: ""
 domain: ""
 # A Secret with ROOST_TOKEN and ROOST_CLUSTER_KEY, and with the bucket's keys unless a role gives those.
 secret: roost
-# A Secret of the type kubernetes.io/tls, for *.<domain>. Without one, hosts serve plain HTTP.
+# A Secret of the type kubernetes.io/tls, for *.<domain>. Without one, hosts serve plain HTTP,
+# and `env` must have ROOST_ENCRYPTED_ELSEWHERE: true.
 tlsSecret: ""
 # Give it a role for the bucket, as with IRSA or EKS Pod Identity.
 serviceAccountName: default

@@ -95,6 +95,7 @@ class Hosts(Role):
         return [
             # A flag outranks this, and a build that has no such setting ignores it.
             *("env", f"ROOST_ACCEL={os.environ.get('ROOST_ACCEL', 'auto')}"),
+            "ROOST_ENCRYPTED_ELSEWHERE=true",
             *("taskset", "-c", ",".join(map(str, self.cores)), *as_user, *command),
             *("--name", f"host-{host}", "--cache", self.scratch / f"cache-{host}"),
             *("--listen", f"0.0.0.0:{FIRST_PORT + slot}"),

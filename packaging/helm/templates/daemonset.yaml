@@ -63,6 +63,8 @@ spec:
             {{- if .Values.tlsSecret }}
             {{- $_ := set $env "ROOST_TLS_CERT" "/etc/roost/tls/tls.crt" }}
             {{- $_ := set $env "ROOST_TLS_KEY" "/etc/roost/tls/tls.key" }}
+            {{- else if not (or .Values.env.ROOST_ENCRYPTED_ELSEWHERE .Values.env.ROOST_TLS_CERT) }}
+            {{- fail "give tlsSecret, or env.ROOST_ENCRYPTED_ELSEWHERE=true if a balancer encrypts all that reaches the hosts" }}
             {{- end }}
             {{- range $name, $value := mergeOverwrite $env .Values.env }}
             - name: {{ $name | quote }}

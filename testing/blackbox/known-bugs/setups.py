@@ -5,12 +5,11 @@ import json
 import os
 import socket
 import struct
-import subprocess
 import threading
 from concurrent.futures import Future
 from contextlib import contextmanager
 
-from rig import BUCKET, PORT, TOKEN, given, in_parallel, until
+from rig import PORT, TOKEN, given, in_parallel, until
 
 # With CONTROL=1 a test that reads this leaves its trigger out, and should then say "held".
 TRIGGER = not os.environ.get("CONTROL")
@@ -122,14 +121,6 @@ def count_output(process, on_piece=lambda size: None):
     except RoostError as error:
         return size, repr(error)
     return size, "no error"
-
-
-def use_private_address(fleet):
-    """Gives the one host that is still to start a private address, and returns another for a client."""
-    for address in "10.9.0.1", "10.9.0.2":
-        subprocess.run(["ip", "address", "add", address, "dev", "lo"], check=True)
-    fleet.ip = lambda host: BUCKET if host == "bucket" else "10.9.0.1"
-    return "10.9.0.2"
 
 
 def start_in_zone(fleet, host):

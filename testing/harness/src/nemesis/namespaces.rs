@@ -67,6 +67,8 @@ impl Namespaces {
     pub fn place(host: usize, spec: &mut HostSpec) {
         spec.process.prefix = Self::prefix(host);
         spec.process.listen = Some(SocketAddr::new(Self::address(host), 7070));
+        // The bridge leads nowhere else. A build that has no such setting ignores it.
+        spec.process.env.push(("ROOST_ENCRYPTED_ELSEWHERE".into(), "true".into()));
         spec.peer_listen = Some(SocketAddr::new(Self::address(host), 7071));
     }
 

@@ -79,3 +79,28 @@ async fn only_a_named_balancer_may_say_who_its_client_is_and_it_must() {
     let expected = [["/v1/machines/proxied", "192.0.2.7"], ["/v1/machines/direct", "127.0.0.3"]];
     assert_eq!(lines(), expected.map(|it| json!(it)));
 }
+
+/// S3294.
+#[tokio::test]
+async fn metrics_need_the_operators_token_unless_they_are_read_on_the_hosts_own_computer() {
+    let (balancer, proxy, own) = ([127, 0, 0, 2], [127, 0, 0, 3], [127, 0, 0, 4]);
+    let flags = ["--proxy-protocol-from", "127.0.0.2/32", "--trusted-proxies", "127.0.0.3/32"];
+    let lab = Lab::with_flags(1, &flags).await;
+    let afar = "PROXY TCP4 192.0.2.7 10.0.0.1 12345 443\r\n";
+    let operator = format!("Authorization: Bearer {}\r\n", lab.spec().token);
+    for (from, preamble, header, status) in [
+        (own, "", "", 200),
+        (own, "", "X-Forwarded-For: 203.0.113.9\r\n", 401),
+        (proxy, "", "", 401),
+        (balancer, afar, "", 401),
+        (balancer, afar, "X-Forwarded-For: 127.0.0.1\r\n", 401),
+        (balancer, afar, "Authorization: Bearer guessed\r\n", 401),
+        (balancer, afar, &operator, 200),
+    ] {
+        let call = format!(
+            "{preamble}GET /metrics HTTP/1.1\r\nHost: api\r\nConnection: close\r\n{header}\r\n"
+        );
+        let answer = exchange(&lab, from.into(), call).await;
+        assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{from:?}, {header}: {answer}");
+    }
+}

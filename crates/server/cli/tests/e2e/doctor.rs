@@ -145,7 +145,7 @@ async fn it_names_the_permission_if_only_deletes_are_denied() {
 
 /// The addresses exist only in a network namespace of each command's own, and nothing is sent.
 #[tokio::test]
-async fn neither_it_nor_a_host_accepts_plain_http_at_a_public_address_unless_told() {
+async fn neither_it_nor_a_host_accepts_plain_http_from_other_computers_unless_told() {
     let scratch = tempfile::tempdir().unwrap();
     for (own, flags, is_refused) in [
         ("11.0.0.1", "--listen 0.0.0.0:80", true),
@@ -153,7 +153,8 @@ async fn neither_it_nor_a_host_accepts_plain_http_at_a_public_address_unless_tol
         ("2600::1", "--listen [::]:80", true),
         ("11.0.0.1", "--listen 0.0.0.0:80 --encrypted-elsewhere", false),
         ("11.0.0.1", "--listen 127.0.0.1:80", false),
-        ("10.0.0.1", "--listen 0.0.0.0:80", false),
+        ("10.0.0.1", "--listen 0.0.0.0:80", true),
+        ("10.0.0.1", "--listen 10.0.0.1:80", true),
     ] {
         let run = async |words: &str| {
             let script = format!(
@@ -167,7 +168,7 @@ async fn neither_it_nor_a_host_accepts_plain_http_at_a_public_address_unless_tol
         // A host that gets past this check stops at the next.
         let host = run("host --name a --peer-listen 127.0.0.1:1 --bucket s3://b --cache c").await;
         let complaint = String::from_utf8(host.stderr).unwrap();
-        let expected = if is_refused { own } else { "ROOST_CLUSTER_KEY is not set" };
+        let expected = if is_refused { "tokens in the clear" } else { "ROOST_CLUSTER_KEY is not set" };
         assert!(!host.status.success() && complaint.contains(expected), "{flags}: {complaint}");
         let report = String::from_utf8(run("doctor").await.stdout).unwrap();
         assert_eq!(finding(&report, "HTTPS").0, if is_refused { "FAIL" } else { "ok" }, "{report}");

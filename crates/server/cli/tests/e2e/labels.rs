@@ -43,7 +43,7 @@ async fn every_host_lists_machines_by_label_state_and_host_and_labels_outlive_th
     await_list(&lab, "label=job%3D1&label=a+b%3Dc%3Dd%26%C3%A9", &["a"]).await;
     await_list(&lab, "label=empty%3D", &["b"]).await;
     await_list(&lab, "label=job%3D1&label=job%3D2", &[]).await;
-    await_list(&lab, "state=&host=", &["a", "b", "c", "d", "e"]).await;
+    await_list(&lab, "state=&search=", &["a", "b", "c", "d", "e"]).await;
 
     client.wake("d").await.unwrap();
     assert_eq!(listed(&client, "state=running").await, ["d"]);
@@ -105,4 +105,13 @@ async fn bad_labels_and_filters_change_nothing_and_a_repeat_gets_the_first_label
     }
     assert_eq!(listed(&client, "").await, ["a", "b"]);
     assert_eq!(listed(&client, "label=of%3Da").await, ["a"]);
+}
+
+/// W3295.
+#[tokio::test]
+async fn a_list_by_a_blank_host_or_project_is_refused() {
+    let lab = Lab::start(1).await;
+    for query in ["host=", "project=", "state=asleep&host="] {
+        assert_eq!(refusal(lab.client(0).call(&get(format!("/v1/machines?{query}"))).await), 400);
+    }
 }

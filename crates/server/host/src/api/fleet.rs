@@ -8,14 +8,16 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
+use http::request::Parts;
 use roost_node::{HostInfo, HostStatus, Node, ZoneRoom};
 use roost_types::{Code, HostName};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
-use super::extract::{Call, IfEpoch, InPath, MachineCall, Named, Reply, WithinDeadline};
+use super::extract::{Call, IfEpoch, InPath, MachineCall, Named, Reply, WithinDeadline, bearer};
 use crate::error::{ErrorBody, starting};
+use crate::ingress::Client;
 
 /// The hosts that this one knows of.
 #[derive(Serialize, ToSchema)]
@@ -230,15 +232,22 @@ pub fn check_health(node: Option<&Node>, is_leaving: bool) -> roost_types::Resul
     Err(Code::Unavailable.because(why_not))
 }
 
-/// This host's metrics
+/// This host's metrics, for the operator, or with no token from the host's own computer
 #[utoipa::path(get, path = "/metrics", tag = "host",
     responses((status = 200, description = "Prometheus text", body = String),
+        (status = 401, description = "It came from elsewhere, without the operator's token", body = ErrorBody),
         (status = 404, description = "It serves them at its `--admin-listen` instead", body = ErrorBody)))]
-pub async fn metrics(State(api): State<Arc<Api>>) -> Reply<impl IntoResponse> {
+pub async fn metrics(State(api): State<Arc<Api>>, call: Parts) -> Reply<impl IntoResponse> {
     if api.has_admin_port {
         return Err(Code::NotFound
             .because("this host serves /metrics at its --admin-listen")
             .into());
+    }
+    let is_local = call.extensions.get::<Client>().is_some_and(|it| it.is_local(&call.headers));
+    // This needs neither a lease nor room for a call, so a host in trouble still shows its metrics.
+    if !is_local && !bearer(&call.headers).is_some_and(|it| api.tokens.is_operators(it)) {
+        let why = "send the operator's token, or give the host an --admin-listen";
+        return Err(Code::Unauthorized.because(why).into());
     }
     Ok(render_metrics(&api))
 }

@@ -37,10 +37,10 @@ struct Filters {
     #[param(pattern = "^(running|paused|asleep|orphaned|unknown)?$")]
     state: Option<String>,
     /// Only the machines of this host.
-    #[param(pattern = "^[A-Za-z0-9_.-]{0,63}$")]
+    #[param(pattern = "^[A-Za-z0-9_.-]{1,63}$")]
     host: Option<String>,
     /// Only the machines of this project. A project's token sees no others anyway.
-    #[param(pattern = "^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?)?$")]
+    #[param(pattern = "^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$")]
     project: Option<String>,
     /// Only names that contain this.
     search: Option<String>,
@@ -74,7 +74,10 @@ async fn filter_in(query: &str, api: &Api, node: &Node) -> Reply<Option<Filter>>
                 node.hear_of_image(&roost_image::recipe::base()).await?;
                 filter.outdated_by = Some(api.latest_software(node, PROMISED_WAIT / 2).await?);
             }
-            // A client that fills in `?state=&host=` leaves blank what it has no value for.
+            "host" | "project" if value.is_empty() => {
+                return Err(bad(format!("the query parameter `{name}` has no value")));
+            }
+            // A client that fills in `?state=&search=` leaves blank what it has no value for.
             _ if value.is_empty() => {}
             "state" => filter.state = Some(state_named(&value)?),
             "host" => filter.host = Some(value.parse()?),

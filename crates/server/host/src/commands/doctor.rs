@@ -259,7 +259,7 @@ fn certificate(chain: PathBuf, key: PathBuf) -> Finding {
 
 fn without_certificate(listen: SocketAddr, is_encrypted_elsewhere: bool) -> Finding {
     match plaintext::check(listen) {
-        Ok(()) => Fine.because(format!("it is off, and {listen} has no public address")),
+        Ok(()) => Fine.because(format!("it is off, and only this computer reaches {listen}")),
         Err(_) if is_encrypted_elsewhere => Fine.because("it is off, and something else encrypts"),
         Err(error) => Broken.because(error),
     }

@@ -231,6 +231,7 @@ impl Dispatcher {
         }
         let sender = ClientAddress(client.sender(request.headers()));
         request.extensions_mut().insert(sender);
+        request.extensions_mut().insert(client);
         request.extensions_mut().insert(ArrivedAt(arrived));
         if let Some(ingress) = self.ingress.get() {
             request.extensions_mut().insert(ingress.clone());

@@ -39,6 +39,12 @@ impl Client {
         let last = self.is_trusted.then(said).flatten().and_then(|it| it.rsplit(',').next());
         last.and_then(|it| it.trim().parse().ok()).unwrap_or(self.address)
     }
+
+    /// Whether that request began on this computer. A proxy here passes on requests from anywhere.
+    pub fn is_local(&self, headers: &HeaderMap) -> bool {
+        let is_proxy = self.is_trusted || headers.keys().any(is_a_proxys);
+        self.address.to_canonical().is_loopback() && !is_proxy
+    }
 }
 
 /// Whether only a proxy may say this of a request. Servers in the manner of CGI take `_` for `-`.

@@ -40,9 +40,9 @@ pub struct Args {
     #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) listen: SocketAddr,
     /// Where to serve /metrics, /healthz and /settled, in plain HTTP and with no token. --listen then has no /metrics
-    // Off by default. It keeps the metrics from whoever can reach --listen; there is no gain in speed to
-    // measure. It is off because only the operator knows a private address. Set it wherever --listen is
-    // public. See journal/decisions/audit-and-admin-port.md.
+    // Off by default. It spares a scraper the operator's token; there is no gain in speed to
+    // measure. It is off because only the operator knows a private address. Set it wherever another computer
+    // reads the metrics. See journal/decisions/audit-and-admin-port.md.
     #[arg(long, env = "ROOST_ADMIN_LISTEN", value_name = "ADDR", value_parser = resolve)]
     pub(crate) admin_listen: Option<SocketAddr>,
     /// Serve HTTPS, and only that, with this PEM chain for *.<domain>; it is read again every 2 s
@@ -56,9 +56,9 @@ pub struct Args {
     /// The PEM private key of --tls-cert
     #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     pub(crate) tls_key: Option<PathBuf>,
-    /// Serve plain HTTP at a public address, since a balancer or a tunnel encrypts all that reaches it
-    // Off by default. It lets a host with no certificate start on a public address; there is no gain in
-    // speed to measure. It is off because tokens would otherwise cross the internet in the clear. Turn it on
+    /// Serve plain HTTP at an address other than loopback, since a balancer or a tunnel encrypts all that reaches it
+    // Off by default. It lets a host with no certificate serve other computers; there is no gain in
+    // speed to measure. It is off because tokens could otherwise cross the internet in the clear. Turn it on
     // if a firewall lets only such a balancer in. See journal/bugs/S1824-tokens-in-the-clear.md.
     #[arg(long, env = "ROOST_ENCRYPTED_ELSEWHERE", value_parser = BoolishValueParser::new())]
     pub(crate) encrypted_elsewhere: bool,
