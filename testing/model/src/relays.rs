@@ -25,6 +25,8 @@ pub enum Rule {
     HeardNeedsARelay,
     /// A holder that cannot renew sends no heartbeat to a witness that it does not hear.
     SilentWhenDeaf,
+    /// A peer whose own way is slow relays for a holder that has none, since a slow watcher ends leases too.
+    SlowPeersRelay,
 }
 
 /// The fleet, with all the rules or without one.
@@ -41,11 +43,19 @@ enum Link {
     Neither,
 }
 
+/// A peer's own way to the bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Way {
+    Timely,
+    Slow,
+    Lost,
+}
+
 /// The holder has lost its own way to the bucket, and its peers all reach each other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
     links: [Link; PEERS],
-    has_bucket: [bool; PEERS],
+    ways: [Way; PEERS],
     has_outlasted_ride_out: bool,
     ended_by: Option<usize>,
 }
@@ -60,8 +70,12 @@ pub enum Step {
 }
 
 impl State {
+    fn has_bucket(&self, peer: usize) -> bool {
+        self.ways[peer] != Way::Lost
+    }
+
     fn can_relay(&self, peer: usize) -> bool {
-        self.links[peer] == Link::Both && self.has_bucket[peer]
+        self.links[peer] == Link::Both && self.has_bucket(peer)
     }
 }
 
@@ -72,7 +86,9 @@ impl World {
 
     fn renews(&self, state: &State) -> bool {
         let is_asked = |&peer: &usize| peer == WITNESS || self.upholds(Rule::AskEveryPeer);
-        (0..PEERS).filter(is_asked).any(|peer| state.can_relay(peer))
+        let is_willing =
+            |&peer: &usize| state.ways[peer] == Way::Timely || self.upholds(Rule::SlowPeersRelay);
+        (0..PEERS).filter(is_asked).filter(is_willing).any(|peer| state.can_relay(peer))
     }
 
     fn gets_heartbeats(&self, state: &State, peer: usize) -> bool {
@@ -87,8 +103,8 @@ impl World {
     fn may_end(&self, state: &State, peer: usize) -> bool {
         let hears = self.gets_heartbeats(state, peer);
         let has_probed = match hears && self.upholds(Rule::HeardNeedsARelay) {
-            true => state.has_bucket[peer],
-            false => state.has_bucket.contains(&true),
+            true => state.ways[peer] == Way::Timely,
+            false => (0..PEERS).any(|it| state.has_bucket(it)),
         };
         let is_due = state.has_outlasted_ride_out || peer == WITNESS && !hears;
         has_probed && is_due && !self.renews(state)
@@ -101,15 +117,15 @@ impl Model for World {
 
     fn init_states(&self) -> Vec<State> {
         let (links, peers) = ([Link::Both, Link::OnlyFromHolder, Link::Neither], PEERS as u32);
+        let ways = [Way::Timely, Way::Slow, Way::Lost];
+        let digit = |number: usize, place: usize| number / 3usize.pow(place as u32) % 3;
         let state = |number: usize| State {
-            links: std::array::from_fn(|peer| {
-                links[(number >> PEERS) / 3usize.pow(peer as u32) % 3]
-            }),
-            has_bucket: std::array::from_fn(|peer| number & (1 << peer) != 0),
+            links: std::array::from_fn(|peer| links[digit(number, PEERS + peer)]),
+            ways: std::array::from_fn(|peer| ways[digit(number, peer)]),
             has_outlasted_ride_out: false,
             ended_by: None,
         };
-        (0..6usize.pow(peers)).map(state).collect()
+        (0..9usize.pow(peers)).map(state).collect()
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
@@ -135,10 +151,10 @@ impl Model for World {
             }),
             Property::always(DEAF_HOLDER_GOES, |world: &Self, state: &State| {
                 let is_deaf = !state.links.contains(&Link::Both);
-                !is_deaf || !state.has_bucket[WITNESS] || world.may_end(state, WITNESS)
+                !is_deaf || !state.has_bucket(WITNESS) || world.may_end(state, WITNESS)
             }),
             Property::sometimes("a relayed host ends a lease", |_, state: &State| {
-                state.ended_by.is_some_and(|peer| !state.has_bucket[peer])
+                state.ended_by.is_some_and(|peer| !state.has_bucket(peer))
             }),
         ]
     }
@@ -161,6 +177,7 @@ mod tests {
             (Rule::AskEveryPeer, KEEPS_ITS_LEASE),
             (Rule::HeardNeedsARelay, KEEPS_ITS_LEASE),
             (Rule::SilentWhenDeaf, DEAF_HOLDER_GOES),
+            (Rule::SlowPeersRelay, KEEPS_ITS_LEASE),
         ] {
             let checker = World { without: Some(rule) }.checker().spawn_bfs().join();
             assert!(checker.discovery(promise).is_some(), "{rule:?} is idle");

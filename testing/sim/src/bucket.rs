@@ -111,7 +111,7 @@ pub struct NoRelay;
 
 #[async_trait]
 impl Relay for NoRelay {
-    async fn call_for_lease(&self, _: Request) -> Option<Reply> {
+    async fn call_for_lease(&self, _: Request, _: bool) -> Option<Reply> {
         None
     }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use roost_fence::Fence;
 use roost_fence::gc::DeleteQueue;
 use roost_fence::lease::Lease;
@@ -40,7 +41,7 @@ impl Node {
     /// Takes a lease, however long the bucket is away, and begins to join the fleet.
     pub async fn start(config: Config, parts: Parts) -> Self {
         let env = parts.env.clone();
-        let (lease, watched) = take_lease(&config, &parts).await;
+        let (lease, watched) = take_lease(&config, &parts, |_| {}).await;
         let gossip = Gossip::start(env.clone(), parts.network.clone(), lease.incarnation().clone());
         gossip.set_build(config.build);
         if let Some(zone) = config.zone.clone() {
@@ -122,9 +123,10 @@ impl Node {
             }
             local.machines.revive_dormant();
 
+            let on_held = |lease: &Lease| *self.state.next_lease.lock() = Some(lease.clone());
             let (lease, watched) = tokio::select! {
                 biased;
-                taken = take_lease(&self.host.config, &self.host.parts) => taken,
+                taken = take_lease(&self.host.config, &self.host.parts, on_held) => taken,
                 never = local.lease.keep_relay() => match never {},
             };
             self.host.gossip.begin_incarnation(lease.incarnation().clone());
@@ -132,9 +134,10 @@ impl Node {
             let next = LocalIncarnation::new(self.host.clone(), lease, Some(&local));
             watched.get_or_init(|| Arc::downgrade(&next));
             *self.state.current.write() = next.clone();
+            self.state.next_lease.lock().take();
             // `end_lease` may have found the old incarnation, and nobody would end this one.
             if self.state.has_left.load(SeqCst) {
-                background::resign(&next).await;
+                background::resign(&next, &next.lease).await;
             }
         }
     }
@@ -333,7 +336,10 @@ impl Node {
     /// then the fleet's format cannot rise past what this host reads.
     pub async fn end_lease(&self) {
         if !self.state.has_left.swap(true, SeqCst) {
-            background::resign(&self.local()).await;
+            // Its next lease may be held already, and the process may be gone before it has come to use that.
+            let next = self.state.next_lease.lock().clone();
+            let local = self.local();
+            background::resign(&local, next.as_ref().unwrap_or(&local.lease)).await;
         }
     }
 
@@ -346,10 +352,12 @@ impl Node {
 }
 
 /// Takes a lease, and returns it with a cell for its incarnation. The lease is kept only while
-/// calls into that incarnation return, so a host that has deadlocked is replaced.
+/// calls into that incarnation return, so a host that has deadlocked is replaced. `on_held` is
+/// told of it while the fleet's record has yet to admit it.
 async fn take_lease(
     config: &Config,
     parts: &Parts,
+    on_held: impl FnOnce(&Lease),
 ) -> (Lease, Arc<OnceLock<Weak<LocalIncarnation>>>) {
     let watched = Arc::new(OnceLock::<Weak<LocalIncarnation>>::new());
     let cell = watched.clone();
@@ -361,7 +369,7 @@ async fn take_lease(
     let fence = Fence::new(parts.env.clone(), parts.bucket.clone());
     let acquire =
         fence.acquire_lease(config.host.clone(), config.address, config.ride_out, check_progress);
-    let lease = parts.fleet.take_lease(acquire).await;
+    let lease = parts.fleet.take_lease(acquire.inspect(on_held)).await;
     tracing::info!(host = %config.host, incarnation = %lease.incarnation().id, "took a lease");
     (lease, watched)
 }

@@ -75,3 +75,21 @@ fn a_host_whose_machines_are_saved_but_cannot_be_released_frees_them_by_ending_i
         assert_eq!(world.oracle().counted("boots"), 6);
     });
 }
+
+/// P3017. The host has its next lease, and waits for the fleet's record before it uses that.
+#[test]
+fn a_host_that_exits_as_it_takes_another_lease_ends_that_one() {
+    scenario(hosts(2), async |world| {
+        world.pass_ms(3000).await;
+        let leaver = world.hosts().remove(0);
+        let (node, stopped) = (leaver.node().expect("it is up"), world.pause(&leaver));
+        await_lease_end(world, &leaver).await;
+        let slow = bucket(Some(&leaver), Symptom::Delayed(0, 900));
+        let _slow = world.break_bucket(BucketFault { spares_leases: true, ..slow });
+        drop(stopped);
+        assert!(world.until(seconds(10), || world.oracle().lease_count() == 3).await);
+        world.pass_ms(200).await;
+        leaver.process.run(async move { node.end_lease().await }).await;
+        assert_eq!(world.oracle().counted("leases resigned"), 1);
+    });
+}

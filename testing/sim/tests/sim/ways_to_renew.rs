@@ -182,6 +182,47 @@ fn a_host_that_was_alone_and_may_be_starved_keeps_its_lease_when_a_peer_joins() 
     });
 }
 
+/// L3012. It is stopped before its first renewal, and a call makes a peer miss it.
+#[test]
+fn a_newcomer_that_may_be_starved_keeps_its_lease_before_it_has_renewed_it() {
+    scenario(on_computers(2), async |world| {
+        world.pass_ms(3000).await;
+        let (peer, new) = (world.hosts().remove(0), world.add_host());
+        let node = peer.node().expect("it runs");
+        assert!(world.until(seconds(5), || node.peers().contains(&new.address())).await);
+        let stopped = world.pause(&new);
+        let lease = node.fence().read_lease(incarnation(&new), Class::Waiting).await;
+        assert_eq!(lease.expect("all is well").expect("it is held").record.number, 0);
+        world.pass_ms(6800).await;
+        drop(stopped);
+        world.pass_ms(5000).await;
+        assert_eq!(world.oracle().counted("leases ended"), 0);
+    });
+}
+
+/// L3009.
+#[test]
+fn a_host_that_loses_a_slow_bucket_and_a_witness_hands_its_machines_over_with_their_memory() {
+    for (symptom, (there_ms, back_ms)) in [Symptom::Swallowed, Symptom::Refused]
+        .into_iter()
+        .flat_map(|it| [(1200, 0), (0, 1200), (1000, 1000)].map(|delay| (it, delay)))
+    {
+        scenario_times(2, hosts(5), async |world| {
+            let names = populate(world, "m", 5, 0).await;
+            world.pass_ms(3000).await;
+            let (owner, others) = owner_and_others(world, &names[0]);
+            let slow = lose_bucket(world, &others, Symptom::Delayed(there_ms, back_ms));
+            let lost = lose_bucket(world, from_ref(&owner), symptom);
+            let cut = split(world, from_ref(&owner), &others[..1]);
+            traffic(world, &others[1..2], &names, seconds(60)).await;
+            assert_eq!(world.oracle().counted("leases ended"), 0);
+            assert!(traffic(world, &others[1..2], &names, seconds(1)).await.iter().all(Result::is_ok));
+            drop((slow, lost, cut));
+            assert_eq!(world.oracle().counted("boots"), names.len() as u64);
+        });
+    }
+}
+
 /// P3067. An ended lease that names 100 wakes fits no datagram.
 #[test]
 fn a_host_whose_lease_was_ended_takes_another_through_a_peer_and_keeps_its_guests() {

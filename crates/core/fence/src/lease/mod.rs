@@ -373,7 +373,8 @@ impl Fence {
         timeout: Duration,
     ) -> Result<LeaseVersion, StoreError> {
         let id = incarnation.id;
-        let record = LeaseRecord::first(incarnation, self.env.formats().max());
+        let first = LeaseRecord::first(incarnation, self.env.formats().max());
+        let record = LeaseRecord { may_starve: self.env.may_starve(), ..first };
         let write = self.write_lease(record, Layout::Spread, Condition::Absent, Class::Lease);
         let doubt = match self.env.timeout(timeout, write).await {
             Ok(Err(doubt @ StoreError::Unknown(_))) => doubt,

@@ -47,6 +47,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use roost_fence::lease::Lease;
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Env, Epoch, IncarnationId, Instant, Life, Name, Result};
 
@@ -106,6 +107,8 @@ struct ClientCall {
 pub(crate) struct NodeState {
     /// The incarnation that holds this host's lease, or last held it.
     pub current: RwLock<Arc<LocalIncarnation>>,
+    /// The lease that it has taken since that one ended, until that has an incarnation.
+    pub next_lease: Mutex<Option<Lease>>,
     /// Whether the host has shut down, and so takes no further lease.
     pub has_left: AtomicBool,
     pub stop_waiting: StopWaiting,
@@ -143,6 +146,7 @@ impl Node {
         let host = first.host.clone();
         let state = NodeState {
             current: RwLock::new(first),
+            next_lease: Mutex::default(),
             has_left: AtomicBool::new(false),
             stop_waiting: StopWaiting::default(),
             state_hints: Recent::new(HINTS_LAST),

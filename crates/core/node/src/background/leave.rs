@@ -15,6 +15,7 @@ use std::sync::{Arc, OnceLock};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use roost_fence::lease::Lease;
 use roost_fence::record::Machine;
 use roost_gossip::Member;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
@@ -123,26 +124,26 @@ pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result
     }
 }
 
-/// Ends this process's last lease, and tells the fleet.
-pub async fn resign(local: &Arc<LocalIncarnation>) {
+/// Ends this process's last `lease`, which is that of `local` or the one after it, and tells the fleet.
+pub async fn resign(local: &Arc<LocalIncarnation>, lease: &Lease) {
     tokio::select! {
         biased;
-        () = end_last_lease(local) => {}
+        () = end_last_lease(local, lease) => {}
         () = local.machines.until_exit_stage(|it| it.gone_by) => {}
     }
 }
 
-async fn end_last_lease(local: &Arc<LocalIncarnation>) {
+async fn end_last_lease(local: &Arc<LocalIncarnation>, lease: &Lease) {
     let _ = local.env.timeout(LEAVE_STEP_FOR, local.machines.await_answers()).await;
-    local.lease.mark_as_last();
+    lease.mark_as_last();
     let ended = async {
         match local.machines.has_saved_all() {
-            true => local.lease.hand_over().await,
-            false => local.lease.resign().await,
+            true => lease.hand_over().await,
+            false => lease.resign().await,
         }
     };
     if local.env.timeout(RESIGN_FOR, ended).await.is_ok() {
-        local.gossip().announce_ended(local.id());
+        local.gossip().announce_ended(lease.incarnation().id);
         local.host.parts.env.sleep(ANNOUNCE_FOR).await;
     }
 }

@@ -115,7 +115,7 @@ impl Client {
 
 #[async_trait]
 impl Relay for Client {
-    async fn call_for_lease(&self, request: Request) -> Option<Reply> {
+    async fn call_for_lease(&self, request: Request, has_lost_its_way: bool) -> Option<Reply> {
         let (env, id) = (&self.env, self.env.random());
         let ask = Bytes::from(Datagram::Ask { from: self.address, id, request }.encode());
         debug_assert!(ask.len() <= MAX_DATAGRAM_BYTES, "a lease fits a datagram");
@@ -126,9 +126,15 @@ impl Relay for Client {
         let give_up_at = env.now() + LEASE_CALL_TIMEOUT;
         // Whether each peer that has been asked, or has declined, may still answer.
         let (mut asked, mut search) = (BTreeMap::new(), self.search());
+        // The first peer that is slow is asked once nobody else is left.
+        let mut last_resort = None;
         loop {
             // A peer that has just lost the bucket is still willing, so none is waited for alone.
             let wave = search.next_wave(|| self.wide_probes.spend(env.now()));
+            if let Some(peer) = last_resort.take_if(|_| wave.is_empty() && has_lost_its_way) {
+                asked.insert(peer, true);
+                self.network.send_liveness(peer, ask.clone());
+            }
             let mut until = match wave.is_empty() {
                 false => env.now() + RELAY_TAKES_WITHIN,
                 true if env.now() < give_up_at && asked.values().any(|&may| may) => give_up_at,
@@ -147,7 +153,8 @@ impl Relay for Client {
                         until = env.now() + ASK_NEXT_RELAY_AFTER;
                         self.network.send_liveness(from, ask.clone());
                     }
-                    News::Declined => {
+                    News::Declined | News::Slow => {
+                        last_resort = last_resort.or(matches!(news, News::Slow).then_some(from));
                         asked.insert(from, false);
                         awaited.remove(&from);
                         if awaited.is_empty() {

@@ -27,6 +27,8 @@ pub(super) enum News {
     /// This peer cannot get it answered. It may have tried.
     Declined,
     Answered(Reply),
+    /// This peer would make it, but its own calls are late. From format 8.
+    Slow,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -41,8 +41,12 @@ impl Server {
     /// A host whose `own` lease has lapsed may have deadlocked. It declines, since `peer` would go
     /// on to send it all its calls.
     pub fn on_probe(&self, peer: SocketAddr, id: u64, own: &Lease) {
-        let is_willing = own.is_live() && self.bucket.can_relay();
-        self.tell(peer, id, if is_willing { News::Willing } else { News::Declined });
+        let news = match own.is_live() {
+            true if self.bucket.can_relay() => News::Willing,
+            true if self.bucket.can_relay_slowly() && self.env.formats().has_v8() => News::Slow,
+            _ => News::Declined,
+        };
+        self.tell(peer, id, news);
     }
 
     /// Offers `peer` this host's services, or else those of its `own_relay`.

@@ -11,7 +11,8 @@
 //!                       a direct renewal is answered in time
 //! ```
 //!
-//! From `Late` on, each renewal goes both ways at once, and the host relays nothing for others.
+//! From `Late` on, each renewal goes both ways at once, and the host relays nothing for others, unless
+//! its own way is only slow and theirs is lost.
 //! From `Relaying` on, the other calls on leases go through that peer, and once `Diverted` all calls
 //! do. A host whose peers stop answering falls back to `Late`.
 //!
@@ -40,8 +41,9 @@ use crate::{Backend, Condition, StoreError};
 #[async_trait]
 pub trait Relay: Send + Sync + 'static {
     /// Finds a peer to make a call on this host's lease. It runs on the liveness thread at both
-    /// ends. The call may be made more than once, even if the result is None.
-    async fn call_for_lease(&self, request: Request) -> Option<Reply>;
+    /// ends. The call may be made more than once, even if the result is None. A peer that is slow
+    /// will do only if this host `has_lost_its_way`.
+    async fn call_for_lease(&self, request: Request, has_lost_its_way: bool) -> Option<Reply>;
 
     /// Has the peer that last answered [`Relay::call_for_lease`] make a call, at most once.
     async fn call(&self, request: Request) -> Reply;
@@ -67,6 +69,10 @@ pub(crate) struct Routes {
     late_nanos: AtomicU64,
     /// When one was last answered soon enough to be of any use.
     answered_nanos: AtomicU64,
+    /// When the latest was sent that was answered late, but soon enough for that.
+    slow_nanos: AtomicU64,
+    /// When the latest was sent that failed, or was of no use.
+    lost_nanos: AtomicU64,
     /// When the present run of peers' answers began.
     relayed_since_nanos: AtomicU64,
     /// When the last of them came, or zero if the run is over.
@@ -84,6 +90,8 @@ impl Routes {
             timely_nanos: 0.into(),
             late_nanos: 0.into(),
             answered_nanos: 0.into(),
+            slow_nanos: 0.into(),
+            lost_nanos: 0.into(),
             relayed_since_nanos: 0.into(),
             relayed_at_nanos: 0.into(),
             relayed_date_unix_ms: 0.into(),
@@ -96,6 +104,18 @@ impl Routes {
 
     pub fn is_late(&self) -> bool {
         self.late_nanos.load(SeqCst) > self.timely_nanos.load(SeqCst)
+    }
+
+    /// Whether the direct way has shown that it works, though not in time.
+    fn is_slow(&self) -> bool {
+        let others = self.timely_nanos.load(SeqCst).max(self.lost_nanos.load(SeqCst));
+        self.slow_nanos.load(SeqCst) > others
+    }
+
+    /// Whether it has shown that it does not.
+    fn is_lost(&self) -> bool {
+        let others = self.timely_nanos.load(SeqCst).max(self.slow_nanos.load(SeqCst));
+        self.lost_nanos.load(SeqCst) > others
     }
 
     /// For how long only peers have got this host's renewals through in time, if that is so now.
@@ -130,15 +150,23 @@ impl Routes {
         } else if is_write && !is_timely {
             self.late_nanos.fetch_max(sent.as_nanos(), SeqCst);
         }
-        let outcome = match in_time {
-            Ok(outcome) => outcome,
-            Err(_) => call.await,
+        let of_use = match in_time {
+            Err(_) => self.env.timeout_at(sent + DIRECT_WRITE_IS_USELESS, &mut call).await,
+            outcome => outcome,
         };
         let now = self.env.now();
-        if is_write && is_answer(&outcome) && now - sent <= DIRECT_WRITE_IS_USELESS {
+        if is_write && of_use.as_ref().is_ok_and(is_answer) && now - sent <= DIRECT_WRITE_IS_USELESS {
             self.answered_nanos.store(now.as_nanos(), SeqCst);
+            if !is_timely {
+                self.slow_nanos.fetch_max(sent.as_nanos(), SeqCst);
+            }
+        } else if is_write {
+            self.lost_nanos.fetch_max(sent.as_nanos(), SeqCst);
         }
-        outcome
+        match of_use {
+            Ok(outcome) => outcome,
+            Err(_) => call.await,
+        }
     }
 
     /// Makes a call on this host's own lease. A write goes both ways if the direct one is late, and
@@ -174,7 +202,8 @@ impl Routes {
     async fn call_through(&self, relay: &dyn Relay, request: Request) -> Option<Outcome> {
         let sent = self.env.now();
         let read = matches!(request, Request::Get { .. }).then(|| request.clone());
-        let Some(Reply { outcome, date_unix_ms }) = relay.call_for_lease(request).await else {
+        let relayed = relay.call_for_lease(request, self.is_lost()).await;
+        let Some(Reply { outcome, date_unix_ms }) = relayed else {
             // An ended lease may be too large for a datagram.
             let read = read.filter(|_| self.relayed_for().is_some())?;
             return Some(relay.call(read).await.outcome).filter(is_answer);
@@ -182,7 +211,8 @@ impl Routes {
         self.relayed_date_unix_ms.store(date_unix_ms.unwrap_or(0), SeqCst);
         let (now, was_diverted) = (self.env.now(), self.is_diverted());
         // A peer that is as slow as the direct way is no reason to leave that.
-        if now - sent <= DIRECT_WRITE_IS_LATE && self.is_late() {
+        let to_beat = if self.is_lost() { DIRECT_WRITE_IS_USELESS } else { DIRECT_WRITE_IS_LATE };
+        if now - sent <= to_beat && self.is_late() {
             if self.relayed_for().is_none() {
                 self.relayed_since_nanos.store(now.as_nanos(), SeqCst);
             }

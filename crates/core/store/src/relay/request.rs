@@ -77,15 +77,21 @@ impl Request {
 
 /// What a host does for its peers.
 impl Bucket {
-    /// Whether this host makes calls for peers. It makes none while its own are late, so an outage
+    /// Whether this host makes calls for any peer. It does not while its own are late, so an outage
     /// for all brings the bucket no second copy of every call.
     pub fn can_relay(&self) -> bool {
         !self.routes.is_late()
     }
 
+    /// Whether it makes them all the same for a peer that has no way of its own, since its own are only
+    /// slow (`SlowPeersRelay` in `testing/model/src/relays.rs`).
+    pub fn can_relay_slowly(&self) -> bool {
+        self.routes.is_slow()
+    }
+
     /// Whether it makes this one.
     pub fn may_relay(&self, request: &Request) -> bool {
-        self.can_relay() && request.stays_in_prefix()
+        (self.can_relay() || self.can_relay_slowly()) && request.stays_in_prefix()
     }
 
     /// Makes one attempt at a call on a peer's lease, at once. None if the bucket gave no answer.
