@@ -15,10 +15,10 @@ Those calls resumed memory that had cached files, as a client's wake does. So di
 
 ## Fix
 
-A save resumes only memory that `is_unsynced`, as in `a353ee4d`. That leaves [L3041](L3041-save-of-a-sleeper-leaves-files-in-memory.md).
+A save resumes only memory that `is_unsynced`, as in `a353ee4d`. That left [L3041](L3041-save-of-a-sleeper-leaves-files-in-memory.md), whose fix runs any other guest only until it has synced.
 A restore makes no sync if its checkpoint is the sleeper's saved state, since the cached files are then in the memory that it restores.
 A restore of any other checkpoint still syncs first, and boots if that writes to the volume.
 
 ## Test
 
-`a_sleeper_with_a_volume_and_cached_files_sleeps_through_saves_and_a_restore_of_one`, asleep, paused and suspended.
+`a_sleeper_that_never_stops_writing_runs_for_one_save_and_sleeps_through_others_and_a_restore`, asleep, paused and suspended.

@@ -22,5 +22,8 @@ Around then the host ran only at 34.53, 35.68 and 36.37 s, and it answered in th
 No margin is a fix. A host refuses at some time before the 10 s are over, and that refusal needs a core. A lag that begins just then, and outlasts the margin, looks like no lag until it is too late.
 In [P1460](P1460-request-that-spans-a-failover-is-refused-late.md), a task waited 3.64 s for a core, on a host whose lag had been 33 ms when the request arrived.
 
+On `30c07aba` the seed shows the same in another create, which began at 14.67 s and was refused after 11.14 s. For its last 4 s the host ran about once a second.
+
 Working the margin out again during the wait might have saved this seed. It has not been built: it would only make the bug rarer, and would refuse calls that a short lag now merely delays.
+A call that changes something would also get 502 while its owner could still carry it out, since the first deadline has been sent there.
 Refusing from the liveness thread has not been tried either. That thread would have to own clients' connections, and a lease is lost if it waits.

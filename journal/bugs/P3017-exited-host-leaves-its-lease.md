@@ -1,20 +1,18 @@
 # P3017. A starved host can exit without ending its lease
 
-**State:** open
-
-**Harm:** low
+**State:** fixed
 
 **Found by:** seed 146319216095129 of the simulator, the one failure among 15,000 fresh seeds. At that rate the gate's own seeds meet it for one change to the code in 14.
 
 ## Cause
 
-It has not been traced. The host was starved, resigned one lease at 37.7 s, and exited at 42.4 s. A peer ended its next lease at 49.9 s. Whether the product or the oracle is wrong is not known.
+The product was wrong. The host was starved, resigned one lease at 37.7 s, and took the next. It then reads the fleet's record again, and only after that begins to use the lease.
+Its exit came in between, and ended the old lease once more. The task that would have ended the new one died with the process at 42.4 s, and a peer did it at 49.9 s.
 
-## What was tried
+## Fix
 
-No fix has been tried yet.
+A host notes its next lease as soon as it holds that, and an exit ends that one. It still does not wait for a lease whose creation has had no answer, which no log or peer can name.
 
-## Known issue
+## Test
 
-A host that exits while it is starved of CPU can leave its lease standing, until a peer ends that after the ride-out.
-`testing/blackbox/known-bugs/run P3017` shows it.
+`a_host_that_exits_as_it_takes_another_lease_ends_that_one`, and the seed.

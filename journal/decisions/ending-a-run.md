@@ -19,10 +19,12 @@ None of these was timed. They were judged by reading, and by the simulator.
 | --- | --- | --- |
 | A cache that is not empty after a second | Keep trying, or refuse the sleep | A job that init cannot freeze would keep its machine awake for ever, and hold up a move. |
 | | Mark it `is_unsynced`, like a hung guest | Built first, and dropped. See below. |
-| | A second, weaker mark, `has_cached_files` | Chosen. Only the calls that could drop memory pay. |
+| | A second, weaker mark, `has_cached_files` | Chosen. It wakes no machine for good. |
 | A flush, checkpoint or fork of a sleeper with that mark | Resume it to sync | Built first, and taken back: it [ran on](../bugs/L3040-save-wakes-a-sleeper.md). |
-| | Resume it, and put it to sleep again | Its programs would still run during a suspend, and could leave new cached files. Not built. |
-| | Save it as it sleeps | Chosen. The files [stay in its memory](../bugs/L3041-save-of-a-sleeper-leaves-files-in-memory.md). |
+| | Save it as it sleeps | Chosen next, and taken back: the files [stayed in its memory](../bugs/L3041-save-of-a-sleeper-leaves-files-in-memory.md). |
+| | Resume only its kernel and init | Its programs would not run at all. But it needs a new init, which no sleeper has, and init cannot freeze a job in a cgroup of its own. Not built. |
+| | Resume it, and put it to sleep again, for every save | A job that never stops leaves new files each time, so each save would change the volume, and cost the last checkpoint its memory. Not built. |
+| | The same, once for each sleep | Chosen. Its programs run for a moment, and the disks get all that they wrote before the first save. |
 | When a delete commits the volume | After the guest has been killed, as a reboot did | It could then neither be refused nor report a failure. |
 | | As the end of the last sync | Chosen. The deadlines, `force` and a kill's minute apply unchanged. |
 | | The same for a probe | Tried, and dropped. A probe flushes what it confirms, and one that had filled the bucket could no longer be deleted without force. |

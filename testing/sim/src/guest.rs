@@ -906,7 +906,8 @@ impl Guest for SimGuest {
         launch.memory.set_working_set(touched.collect());
         let devices = device_state(state.moment.memory);
         world.oracle().guest_captured(self.id, state.moment);
-        let has_cached_files = world.oracle().has_cached_files(self.id);
+        let has_cached_files =
+            world.oracle().has_cached_files(self.id) || *world.no_cache_is_empty.lock();
         *self.was_saved_with_cached_files.lock() =
             has_cached_files || !self.cache.lock().writes.is_empty() || self.is_writing_files();
         *self.pause.lock() = Some(state);

@@ -236,6 +236,8 @@ pub struct Shared {
     pub next_start_fails: Mutex<bool>,
     /// Whether the guests that start from now on never park.
     pub no_guest_parks: Mutex<bool>,
+    /// Whether every guest says at a capture that it may have cached files, as if a job never stopped writing.
+    pub no_cache_is_empty: Mutex<bool>,
     /// While this is set, every start fails after so long.
     pub starts_fail_after: Mutex<Option<Duration>>,
     /// While this is set, every other start takes so much longer.
@@ -321,6 +323,7 @@ impl World {
             next_writer: Mutex::default(),
             next_start_fails: Mutex::default(),
             no_guest_parks: Mutex::default(),
+            no_cache_is_empty: Mutex::default(),
             starts_fail_after: Mutex::default(),
             starts_take: Mutex::default(),
             next_start_zeroes: Mutex::default(),

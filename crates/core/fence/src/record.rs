@@ -245,8 +245,10 @@ tagged! {
         /// Whether its guest had not parked, so that two runs from it may draw the same random numbers.
         ignorable is_unparked: bool,
         /// Whether its programs may have written files since its last sync. It too must be resumed before it is
-        /// dropped, but a save that keeps it needs no sync. Builds of format 7 do not set this.
+        /// dropped, and once before a save. Builds of format 7 do not set this.
         ignorable has_cached_files: bool,
+        /// Whether those files were all written during a save that has had its sync, so that no other save needs one.
+        ignorable is_sync_put_off: bool,
     }
 }
 
@@ -259,6 +261,7 @@ impl Resume {
     /// Has its guest sync only before the memory is dropped, and no longer before a save.
     pub fn put_sync_off(&mut self) {
         (self.has_cached_files, self.is_unsynced) = (self.owes_a_sync(), false);
+        self.is_sync_put_off = self.has_cached_files;
     }
 }
 

@@ -123,3 +123,12 @@ fn a_machine_that_changes_much_memory_beside_large_sleeps_answers_on_and_is_flus
         assert!(since.is_none_or(|since| world.now() - since < seconds(55)));
     });
 }
+
+/// L853.
+#[test]
+#[should_panic(expected = "would boot it")]
+fn known_bug_a_machine_that_changes_much_memory_beside_large_sleeps_always_has_saved_memory() {
+    run_beside_sleeps(12, 4, 70, |world, name| {
+        assert!(has_saved_memory(world, name), "a crash at {:?} would boot it", world.now());
+    });
+}

@@ -166,3 +166,31 @@ fn an_offer_that_failed_long_ago_does_not_cost_a_machine_its_memory() {
         assert_eq!(world.oracle().counted("boots"), 60);
     });
 }
+
+/// L1891. The hosts that saved the memory can still run its processor, but boot their guests on another.
+/// So it is after an import into a fleet that has named other processors.
+#[test]
+#[should_panic(expected = "went to a host that cannot resume it")]
+fn known_bug_a_failover_goes_to_a_host_that_can_resume_a_processor_with_which_none_boots() {
+    let on = |processor| Platform { kvm_processor: Some([processor; 4]), ..OLD };
+    scenario(hosts(6), async |world| {
+        let hosts = world.hosts();
+        let (able, unable) = hosts.split_at(3);
+        let boot_on = |hosts: &[Arc<Host>], platform| {
+            world.platforms.lock().extend(hosts.iter().map(|it| (it.address(), platform)));
+        };
+        boot_on(able, on(1));
+        boot_on(unable, on(2));
+        let names = populate(world, "m", 60, 100).await;
+        world.executor.sleep(seconds(5)).await;
+        boot_on(able, on(3));
+        world.executor.sleep(seconds(5)).await;
+        let orphans = owned_by(world, &names, &able[0]);
+        world.kill(&able[0]);
+        for name in &orphans {
+            count(world, name).await.expect("it fails over");
+            let is_astray = unable.iter().any(|host| is_on(world, name, host));
+            assert!(!is_astray, "{name} went to a host that cannot resume it");
+        }
+    });
+}

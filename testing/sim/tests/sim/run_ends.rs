@@ -59,21 +59,46 @@ fn a_sleeper_with_cached_files_syncs_before_any_call_that_drops_its_memory() {
     }
 }
 
+fn saves() -> [Ask; 4] {
+    [
+        Ask::Flush,
+        Ask::Fork { child: name("child"), checkpoint: None },
+        Ask::Checkpoint,
+        Ask::Suspend,
+    ]
+}
+
+/// L3041.
+#[test]
+fn every_save_of_a_sleeper_puts_its_cached_files_on_its_volume_and_leaves_it_as_it_was() {
+    for (pause, ask) in [false, true].into_iter().flat_map(|it| saves().map(|ask| (it, ask))) {
+        scenario_times(2, like_linux(1), async |world| {
+            let (machine, _) = sleeper_with_a_cached_file(world, pause).await;
+            let before = status(&world.hosts()[0], &machine).await.state;
+            let syncs = world.oracle().counted("syncs");
+            world.call(ask.clone().of(&machine)).await.expect("all is well");
+            assert!(world.oracle().counted("syncs") > syncs, "{ask:?} has made no sync");
+            assert!(!owes_a_sync(world, &machine), "{ask:?} has left files only in memory");
+            let due = if matches!(ask, Ask::Suspend) { MachineState::Asleep } else { before };
+            assert_eq!(status(&world.hosts()[0], &machine).await.state, due, "{ask:?}");
+        });
+    }
+}
+
 /// L3040.
 #[test]
-fn a_sleeper_with_a_volume_and_cached_files_sleeps_through_saves_and_a_restore_of_one() {
+fn a_sleeper_that_never_stops_writing_runs_for_one_save_and_sleeps_through_others_and_a_restore() {
     for (pause, suspends) in [(false, false), (true, false), (true, true)] {
         scenario_times(2, like_linux(1), async |world| {
             let (machine, _) = sleeper_with_a_cached_file(world, pause).await;
-            if suspends {
-                world.call(Ask::Suspend.of(&machine)).await.expect("all is well");
-            }
+            *world.no_cache_is_empty.lock() = true;
+            let first = if suspends { Ask::Suspend } else { Ask::Checkpoint };
+            let mut id = world.call(first.of(&machine)).await.expect("all is well").checkpoint;
             let before = status(&world.hosts()[0], &machine).await.state;
             let syncs = world.oracle().counted("syncs");
-            let fork = Ask::Fork { child: name("child"), checkpoint: None };
-            let mut id = None;
-            for ask in [Ask::Flush, fork, Ask::Checkpoint] {
-                id = world.call(ask.clone().of(&machine)).await.expect("all is well").checkpoint;
+            for ask in &saves()[..3] {
+                let made = world.call(ask.clone().of(&machine)).await.expect("all is well");
+                id = id.or(made.checkpoint);
                 let state = status(&world.hosts()[0], &machine).await.state;
                 assert_eq!(state, before, "{ask:?} has woken it");
             }
@@ -87,17 +112,18 @@ fn a_sleeper_with_a_volume_and_cached_files_sleeps_through_saves_and_a_restore_o
 
 /// L3041.
 #[test]
-#[should_panic(expected = "the files are only in memory")]
-fn known_bug_a_flush_or_a_fork_of_a_sleeper_puts_its_cached_files_on_its_volume() {
-    let fork = Ask::Fork { child: name("child"), checkpoint: None };
-    for ask in [Ask::Flush, fork] {
-        scenario_times(2, like_linux(1), async |world| {
-            let (machine, _) = sleeper_with_a_cached_file(world, false).await;
-            let syncs = world.oracle().counted("syncs");
-            world.call(ask.clone().of(&machine)).await.expect("all is well");
-            assert!(world.oracle().counted("syncs") > syncs, "the files are only in memory");
-        });
-    }
+fn a_request_that_comes_during_a_sleepers_sync_is_served_and_keeps_it_awake() {
+    scenario_times(2, like_linux(1), async |world| {
+        let (machine, _) = sleeper_with_a_cached_file(world, true).await;
+        world.guests()[0].cache(Work::Disk, 1, seconds(2));
+        let request = async {
+            world.pass_ms(1900).await;
+            count(world, &machine).await
+        };
+        let (flushed, counted) = futures::join!(world.call(Ask::Flush.of(&machine)), request);
+        assert!(flushed.is_ok() && counted.is_ok(), "{flushed:?}, {counted:?}");
+        assert_eq!(status(&world.hosts()[0], &machine).await.state, MachineState::Running);
+    });
 }
 
 /// L3020.
@@ -117,17 +143,26 @@ fn a_fork_of_memory_with_cached_files_syncs_before_its_first_reboot() {
 }
 
 #[test]
-fn a_machine_that_was_suspended_with_cached_files_is_not_woken_by_a_save_that_keeps_them() {
+fn a_machine_that_was_suspended_with_cached_files_runs_for_no_repeat_and_stays_suspended() {
     scenario_times(2, like_linux(1), async |world| {
         let machine = &populate(world, "m", 1, 0).await[0];
         world.pass_ms(100).await;
         world.guests()[0].work_after_sync(Work::Count);
-        let fork = Ask::Fork { child: name("child"), checkpoint: None };
-        for ask in [Ask::Suspend, Ask::Suspend, Ask::Checkpoint, fork] {
-            world.call(ask.of(machine)).await.expect("all is well");
+        for _ in 0..2 {
+            world.call(Ask::Suspend.of(machine)).await.expect("all is well");
             assert!(owes_a_sync(world, machine));
         }
         assert_eq!(world.oracle().counted("resumes"), 0);
+        for ask in &saves()[..3] {
+            world.call(ask.clone().of(machine)).await.expect("all is well");
+        }
+        world.pass_ms(30_000).await;
+        let shown = status(&world.hosts()[0], machine).await;
+        assert!(
+            shown.state == MachineState::Asleep && shown.was_suspended == Some(true),
+            "{shown:?}"
+        );
+        assert_eq!((world.oracle().counted("resumes"), world.guests().len()), (1, 0));
     });
 }
 

@@ -342,6 +342,20 @@ fn memory_is_handed_over_only_with_the_volume_that_it_goes_with() {
     }
 }
 
+/// L3480. The new owner has started no guest, so nothing but the old one has written to the volume.
+#[test]
+#[should_panic(expected = "its memory is lost")]
+fn known_bug_a_guest_with_uncommitted_writes_to_its_volume_is_handed_over_with_its_memory() {
+    scenario_times(2, hosts(3), async |world| {
+        let machine = create_with_volume(world).await;
+        work(world, &machine, &[Work::Disk, Work::VolumeUnsynced]).await;
+        let stopped = stop_owner_now(world, &machine).await;
+        stopped.await_rescue(world).await;
+        world.pass_ms(2000).await;
+        assert!(stopped.come_back(world).await, "its memory is lost");
+    });
+}
+
 #[test]
 fn a_sleep_that_was_not_yet_committed_is_set_aside_too() {
     for symptom in [Symptom::Refused, Symptom::AnswerLost, Symptom::SwallowedLogWrites] {

@@ -454,6 +454,22 @@ fn one_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_na
     }
 }
 
+/// L1063.
+#[test]
+#[should_panic(expected = "a write to m")]
+fn known_bug_five_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest()
+{
+    scenario(one_host(), async |world| {
+        let mut machines = Vec::new();
+        for text in ["m1", "m2", "m3", "m4", "m5"] {
+            machines.push(create_large(world, text, 0).await);
+        }
+        let _narrow = fill_and_narrow(world, &machines, 500, 120).await;
+        let _late = world.trouble(roost_sim::Trouble::BelowFloor(world.hosts()[0].process.id()));
+        within_the_minute(world, &machines, world.pass_ms(70_000)).await;
+    });
+}
+
 /// L1063. Their flushes may be late.
 #[test]
 fn no_machine_answers_with_an_old_write_and_all_catch_up_once_a_fast_link_has_become_narrow() {

@@ -216,7 +216,9 @@ fn a_host_that_loses_a_slow_bucket_and_a_witness_hands_its_machines_over_with_th
             let cut = split(world, from_ref(&owner), &others[..1]);
             traffic(world, &others[1..2], &names, seconds(60)).await;
             assert_eq!(world.oracle().counted("leases ended"), 0);
-            assert!(traffic(world, &others[1..2], &names, seconds(1)).await.iter().all(Result::is_ok));
+            assert!(
+                traffic(world, &others[1..2], &names, seconds(1)).await.iter().all(Result::is_ok)
+            );
             drop((slow, lost, cut));
             assert_eq!(world.oracle().counted("boots"), names.len() as u64);
         });

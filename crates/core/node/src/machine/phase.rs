@@ -67,6 +67,10 @@ pub(super) enum SaveFor {
     Pause,
     /// An idle sleep, which is tried again later if it is slow.
     Idleness,
+    /// The end of a run that a sleeper has had only to sync.
+    SleepAgain {
+        was_paused: bool,
+    },
     /// A move. It takes a guest that does not sync as it is, with the cache in its memory, and the
     /// next host keeps that guest running.
     Move,
@@ -130,6 +134,11 @@ impl SaveFor {
     pub fn is_clients_suspend(self) -> bool {
         matches!(self, Self::Suspend | Self::Pause)
     }
+
+    /// Whether the guest may be kept frozen afterwards.
+    pub fn may_pause(self) -> bool {
+        matches!(self, Self::Idleness | Self::SleepAgain { was_paused: true })
+    }
 }
 
 impl End {
@@ -175,7 +184,7 @@ impl Phase {
             (Saving(save, step), Saving(same, later)) => save == same && step < later,
             (Saving(SaveFor::Snapshot | SaveFor::Flush, _), _) => false,
             (Saving(_, SaveStep::Capturing), Asleep) => true,
-            (Saving(SaveFor::Idleness, SaveStep::Capturing), Paused) => true,
+            (Saving(save, SaveStep::Capturing), Paused) => save.may_pause(),
             (Ending(end, step), Ending(same, later)) => end == same && step < later,
             (Ending(_, EndStep::Syncing), Starting(WakeFor::LastSync { .. }, _)) => true,
             (Ending(End::Delete, EndStep::Synced), Ended(Next::Tombstone { .. })) => true,

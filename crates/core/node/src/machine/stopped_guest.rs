@@ -42,6 +42,7 @@ impl StoppedGuest {
             is_unsynced: has_cached_files && synced_at.is_none_or(|at| gate.was_used_since(at)),
             is_unparked: !is_parked,
             has_cached_files,
+            is_sync_put_off: false,
             unknown: Default::default(),
         };
         let (platform, software) = (guest.platform(), guest.software().map(Box::new));

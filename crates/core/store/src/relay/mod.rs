@@ -155,7 +155,8 @@ impl Routes {
             outcome => outcome,
         };
         let now = self.env.now();
-        if is_write && of_use.as_ref().is_ok_and(is_answer) && now - sent <= DIRECT_WRITE_IS_USELESS {
+        if is_write && of_use.as_ref().is_ok_and(is_answer) && now - sent <= DIRECT_WRITE_IS_USELESS
+        {
             self.answered_nanos.store(now.as_nanos(), SeqCst);
             if !is_timely {
                 self.slow_nanos.fetch_max(sent.as_nanos(), SeqCst);

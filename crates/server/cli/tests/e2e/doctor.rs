@@ -168,7 +168,8 @@ async fn neither_it_nor_a_host_accepts_plain_http_from_other_computers_unless_to
         // A host that gets past this check stops at the next.
         let host = run("host --name a --peer-listen 127.0.0.1:1 --bucket s3://b --cache c").await;
         let complaint = String::from_utf8(host.stderr).unwrap();
-        let expected = if is_refused { "tokens in the clear" } else { "ROOST_CLUSTER_KEY is not set" };
+        let expected =
+            if is_refused { "tokens in the clear" } else { "ROOST_CLUSTER_KEY is not set" };
         assert!(!host.status.success() && complaint.contains(expected), "{flags}: {complaint}");
         let report = String::from_utf8(run("doctor").await.stdout).unwrap();
         assert_eq!(finding(&report, "HTTPS").0, if is_refused { "FAIL" } else { "ok" }, "{report}");

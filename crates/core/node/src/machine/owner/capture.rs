@@ -94,7 +94,7 @@ impl Owner<'_> {
     /// Captures a running guest that has synced, and queues its state. The guest then ends, unless it
     /// is idle and may be kept frozen.
     pub(super) async fn stop_running(&mut self, save: &mut Save) -> Result<(), Uncaptured> {
-        let is_kept = save.purpose == SaveFor::Idleness && self.may_pause();
+        let is_kept = save.purpose.may_pause() && self.may_pause();
         let (began, is_idle) = (self.env.now(), save.purpose == SaveFor::Idleness);
         let note_pause = |env: &Env| {
             if is_idle {
@@ -110,6 +110,10 @@ impl Owner<'_> {
         capture.drops_timeout |= capture.keeps_running && self.timer.is_unset();
         self.wake_at = capture.keeps_running.then(|| self.env.now());
         self.history.note_sleep(self.env.now());
+        // A program that never stops writing would otherwise have it run for every save.
+        if matches!(save.purpose, SaveFor::SleepAgain { .. }) {
+            capture.guest.resume.put_sync_off();
+        }
         let resume = capture.guest.resume.clone();
         let is_frozen = is_kept && self.freeze(&save.gate, &resume).await;
         // The phase changes only after this, so the machine never seems asleep before it is saved.
@@ -139,7 +143,7 @@ impl Owner<'_> {
         let reason = self.reason_to_run(found);
         // Only a resume undoes a hang-up, and only the holder of the pause makes one.
         let pause = self.begin_pause(save).await?;
-        let held = self.connections_to_hold(&gate).filter(|_| save.purpose == SaveFor::Idleness);
+        let held = self.connections_to_hold(&gate).filter(|_| save.purpose.may_pause());
         let is_holding = held.inspect(|it| it.hold()).map(|it| it.are_held());
         let has_cut_clients_off = is_holding.is_none() && gate.is_in_use() & gate.guest.hang_up();
         let after_hang_up = |why| match why {

@@ -30,6 +30,9 @@ impl Owner<'_> {
         if let Err(refusal) = self.prepare_for(&command, &envelope).await {
             return answer(reply, Err(refusal));
         }
+        if let Err(why) = self.sync_sleeper(&command, &envelope).await {
+            return self.fail_to_save(why, reply).await;
+        }
         if let Some(end) = End::of(&command) {
             return self.end_guest(end, command, envelope, reply).await;
         }
@@ -104,15 +107,14 @@ impl Owner<'_> {
         Report { detail, ..self.report() }
     }
 
-    /// Sees to the volume and the sync that `command` needs before it can begin.
+    /// Sees to the volume that `command` needs before it can begin.
     async fn prepare_for(
         &mut self,
         command: &Command,
         envelope: &Envelope,
     ) -> Result<(), RouteError> {
         self.fence_volume_for(command, envelope).await?;
-        self.hold_volume_for(command, envelope).await?;
-        self.wake_to_sync(command, envelope).await
+        self.hold_volume_for(command, envelope).await
     }
 
     fn edit_for(&mut self, update: Box<roost_types::Update>) -> Edit {

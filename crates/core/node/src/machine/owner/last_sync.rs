@@ -5,8 +5,8 @@
 //! [`Force`]. The sync has ended once the volume has committed all that it has taken.
 //!
 //! A guest that was saved with files in its cache *owes* a sync, since its memory holds their only
-//! copy. So it is resumed before any of these that would drop them. If a request may have written them, it is
-//! resumed before every save too.
+//! copy. So it is resumed before any of these that would drop them. `sleepers_sync` has it
+//! resumed before a save too.
 
 use roost_fence::record::Resume;
 use roost_types::Instant;
@@ -38,7 +38,7 @@ impl Owner<'_> {
 
     /// The memory of a guest that does not run, if it has the only copy of some files. Memory that its volume
     /// has left behind owes nothing, but only a claim of that shows it. A snapshot leaves the sync to its forks.
-    fn owing_memory(&self) -> Option<&Resume> {
+    pub(super) fn owing_memory(&self) -> Option<&Resume> {
         let (Guest::Gone(Some(resume)) | Guest::Paused { resume, .. }) = &self.guest else {
             return None;
         };
@@ -67,32 +67,13 @@ impl Owner<'_> {
     }
 
     /// Wakes the machine, unless the claim of its volume shows that it would only boot.
-    async fn wake_if_owing(&mut self, why: WakeFor) -> Result<(), RouteError> {
+    pub(super) async fn wake_if_owing(&mut self, why: WakeFor) -> Result<(), RouteError> {
         self.check_may_wake()?;
         self.claim_volume().await?;
         if self.owes_a_sync() {
             self.wake(why).await?;
         }
         Ok(())
-    }
-
-    /// Resumes a guest that was saved unsynced, if `command` is a save for which a running one would sync.
-    /// Cached files alone are no reason: the save keeps them with the memory, and a guest that is woken runs on.
-    pub(super) async fn wake_to_sync(
-        &mut self,
-        command: &Command,
-        envelope: &Envelope,
-    ) -> Result<(), RouteError> {
-        let syncs = match command {
-            Command::Suspend => envelope.preconditions.call.is_some(),
-            Command::Checkpoint { id } => !self.keeps_checkpoint(id),
-            command => command.is_save(),
-        };
-        if !(syncs && self.owing_memory().is_some_and(|it| it.is_unsynced)) {
-            return Ok(());
-        }
-        self.validate(command, envelope)?;
-        Box::pin(self.wake_if_owing(WakeFor::Client)).await
     }
 
     /// Whether `command` has to let a resume finish, and then have a sync.

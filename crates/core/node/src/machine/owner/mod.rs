@@ -23,6 +23,7 @@ mod periodic_sync;
 mod reasons;
 mod reclaim;
 mod roll_back;
+mod sleepers_sync;
 mod stager;
 mod staging;
 mod supersede;

@@ -34,6 +34,7 @@ impl Owner<'_> {
             |it: &SyncProgress, after| it.quiet_for(env.now()) >= after || it.has_overrun();
         let gives_up = |progress: &SyncProgress| match purpose {
             SaveFor::Suspend | SaveFor::Pause | SaveFor::Snapshot | SaveFor::Flush => false,
+            SaveFor::SleepAgain { .. } => false,
             SaveFor::Idleness => env.now() + SYNC_CHECK_INTERVAL > by,
             SaveFor::Move => is_hung(progress, MOVE_UNSYNCED_AFTER),
             SaveFor::Departure => is_hung(progress, DEPART_UNSYNCED_AFTER),
