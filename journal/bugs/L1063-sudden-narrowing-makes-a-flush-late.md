@@ -1,6 +1,6 @@
 # L1063. A flush is late if a fast link suddenly becomes narrow
 
-**State:** limit
+**State:** partly fixed
 
 **Found by:** a separate review of the limits in the documents.
 
@@ -61,3 +61,9 @@ None was kept. With the last, a host that has 30 s after a SIGTERM could save 27
 The bound of 48 and 128 MiB seemed to cost only the speed of writes, and led to the fix above.
 
 The documents' quarter is the bound for a host that is full of other saves. One machine alone keeps its minute in a fall from 20 to 2 MiB/s, as `a_write_is_flushed_in_a_minute_though_the_link_suddenly_falls_to_a_tenth` shows.
+
+## Known issue
+
+If a host's link to the bucket suddenly falls below a quarter of its rate, while several machines write to their root disks or one is being saved, flushes can come over a minute apart.
+Those machines stop answering until theirs have landed.
+`known_bug_five_machines_writes_are_flushed_in_a_minute_though_a_fast_link_becomes_the_narrowest` shows it.

@@ -28,7 +28,7 @@ format now takes the mark off checkpoints too.
 ## Tests
 
 In the simulator, `memory_that_a_crash_has_left_is_resumed_to_sync_before_any_save_or_its_end` and
-`a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own` failed without the fix.
+`a_sleeper_runs_on_after_a_save_only_if_a_request_came_during_the_sync_of_its_last` failed without the fix.
 `no_guest_is_started_to_sync_memory_that_its_volume_has_left_behind` and
 `memory_that_a_crash_has_left_and_that_never_comes_back_holds_up_no_way_out` guard against faults that the fix could bring.
 

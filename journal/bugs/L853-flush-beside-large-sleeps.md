@@ -1,6 +1,8 @@
 # L853. On a narrow link, a periodic flush can lose its memory beside several large sleeps
 
-**State:** limit
+**State:** open
+
+**Harm:** low
 
 **Found by:** the work on L624.
 
@@ -45,3 +47,8 @@ Each cell has for how many seconds the machine had no saved memory, and the seco
 
 None was kept, and none passes the test, which is the third column. What the save gains the sleeps lose, and a crash before a sleep has landed costs that machine its memory instead.
 The last two also break `flush-minute`, since nothing can pass so large an entry. With each, `every_write_is_flushed_in_a_minute_under_a_random_mix_of_saves_that_fills_the_link` found a write that was 55 s old.
+
+## Known issue
+
+On a link of 2 MiB/s that is full of large sleeps, a running machine that changes over 8 MiB of memory between flushes can have its root disk saved without that memory. A crash then boots it.
+`known_bug_a_machine_that_changes_much_memory_beside_large_sleeps_always_has_saved_memory` shows it.

@@ -336,7 +336,7 @@ fn a_periodic_flush_of_a_guest_that_only_serves_requests_leaves_no_sync_owing() 
 }
 
 #[test]
-fn a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own() {
+fn a_sleeper_runs_on_after_a_save_only_if_a_request_came_during_the_sync_of_its_last() {
     for (save, is_used) in
         [Ask::Checkpoint, Ask::Flush].iter().flat_map(|it| [(it, true), (it, false)])
     {
@@ -355,7 +355,7 @@ fn a_save_leaves_a_sync_owing_only_if_a_request_came_during_its_own() {
             saved.expect("all is well");
             crash(world, name).await;
             let outcome = resumes_and_syncs(world, name, &Ask::Checkpoint).await;
-            assert_eq!(outcome, (u64::from(is_used), is_used), "{save:?}");
+            assert_eq!((outcome, world.guests().len()), ((1, true), is_used.into()), "{save:?}");
         });
     }
 }
