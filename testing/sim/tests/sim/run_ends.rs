@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_node::{MachineInfo, MachineState, Unsaved};
 use roost_sim::{Ask, BucketFault, Host, Setup, Symptom, Trouble, Work, World, name};
-use roost_types::{Code, Epoch, LogName, Name, Settings};
+use roost_types::{Code, Epoch, LogName, Name, Platform, Settings};
 
 use crate::script::*;
 
@@ -123,6 +123,22 @@ fn a_request_that_comes_during_a_sleepers_sync_is_served_and_keeps_it_awake() {
         let (flushed, counted) = futures::join!(world.call(Ask::Flush.of(&machine)), request);
         assert!(flushed.is_ok() && counted.is_ok(), "{flushed:?}, {counted:?}");
         assert_eq!(status(&world.hosts()[0], &machine).await.state, MachineState::Running);
+    });
+}
+
+#[test]
+fn a_save_does_not_boot_a_sleeper_whose_cached_files_no_host_can_resume() {
+    scenario_times(2, like_linux(1), async |world| {
+        let install = |qemu| {
+            let platform = Platform { qemu, kvm_processor: None, counter_mhz: 2300 };
+            world.platforms.lock().insert(world.hosts()[0].address(), platform);
+        };
+        install((9, 2));
+        let (machine, _) = sleeper_with_a_cached_file(world, false).await;
+        install((10, 0));
+        world.pass_ms(3000).await;
+        world.call(Ask::Checkpoint.of(&machine)).await.expect("all is well");
+        assert!(owes_a_sync(world, &machine) && world.oracle().counted("resumes") == 0);
     });
 }
 

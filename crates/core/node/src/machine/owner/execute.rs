@@ -5,6 +5,7 @@ use std::ops::ControlFlow::Continue;
 use roost_fence::record::Record;
 use roost_types::Code;
 
+use super::capture::Uncaptured;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Command, Detail, ForkCleanup, Priority, Report, RouteError, Timeout};
@@ -27,10 +28,7 @@ impl Owner<'_> {
         envelope: Envelope,
         reply: Reply<Report>,
     ) -> Step {
-        if let Err(refusal) = self.prepare_for(&command, &envelope).await {
-            return answer(reply, Err(refusal));
-        }
-        if let Err(why) = self.sync_sleeper(&command, &envelope).await {
+        if let Err(why) = self.prepare_for(&command, &envelope).await {
             return self.fail_to_save(why, reply).await;
         }
         if let Some(end) = End::of(&command) {
@@ -107,14 +105,15 @@ impl Owner<'_> {
         Report { detail, ..self.report() }
     }
 
-    /// Sees to the volume that `command` needs before it can begin.
+    /// Sees to the volume and the sync that `command` needs before it can begin.
     async fn prepare_for(
         &mut self,
         command: &Command,
         envelope: &Envelope,
-    ) -> Result<(), RouteError> {
+    ) -> Result<(), Uncaptured> {
         self.fence_volume_for(command, envelope).await?;
-        self.hold_volume_for(command, envelope).await
+        self.hold_volume_for(command, envelope).await?;
+        self.sync_sleeper(command, envelope).await
     }
 
     fn edit_for(&mut self, update: Box<roost_types::Update>) -> Edit {

@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use super::capture::Uncaptured;
-use super::{Guest, Owner};
+use super::{Guest, Owner, machine_of};
 use crate::calls::Command;
 use crate::machine::message::Envelope;
 use crate::machine::phase::{SaveFor, SaveStep, WakeFor};
+use crate::ranking::can_resume;
 use crate::tuning::routing::NETWORK_DELAY;
 
 impl Owner<'_> {
@@ -29,7 +30,7 @@ impl Owner<'_> {
         let is_unsynced = memory.is_unsynced;
         // The suspend that this repeats has had its sync.
         let is_repeat = matches!(command, Command::Suspend | Command::Pause) && self.is_suspended();
-        if !is_unsynced && (memory.is_sync_put_off || is_repeat) {
+        if !is_unsynced && (memory.is_sync_put_off || is_repeat || self.would_only_boot()) {
             return Ok(());
         }
         self.validate(command, envelope)?;
@@ -38,6 +39,14 @@ impl Owner<'_> {
             true => Ok(Box::pin(self.wake_if_owing(WakeFor::Client)).await?),
             false => Box::pin(self.run_only_to_sync(envelope)).await,
         }
+    }
+
+    /// Whether no living host can resume the memory. A wake would then save none of its files, and set it aside.
+    fn would_only_boot(&self) -> bool {
+        let (gossip, record) = (self.context.machines.gossip(), self.record());
+        let machine = machine_of(&record);
+        matches!(self.guest, Guest::Gone(_))
+            && !can_resume(gossip, &machine.settings, machine.saved.platform, |_| true)
     }
 
     /// The guest runs on if it was about to be woken anyway, if a request comes, or if this fails.
