@@ -76,6 +76,7 @@ mod uploads;
 mod usage;
 mod volume_forks;
 mod waiting;
+mod waiting_requests;
 mod warm_moves;
 mod ways_to_renew;
 mod webhooks;
