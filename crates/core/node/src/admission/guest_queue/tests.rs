@@ -1,4 +1,4 @@
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use roost_types::TokioTimeRuntime;
@@ -19,6 +19,8 @@ struct Processor {
     parts: AtomicU32,
     /// What it is doing when its requests leave it alone, and since when.
     otherwise: Mutex<(GuestActivity, Instant)>,
+    /// Whether it always waits for a core, as on a full host.
+    is_never_asleep: AtomicBool,
     turn: tokio::sync::Mutex<()>,
     cpu_time: Mutex<Duration>,
 }
@@ -35,7 +37,8 @@ impl GuestGauge for Processor {
     }
 
     fn activity(&self) -> GuestActivity {
-        self.turn.try_lock().map_or(Busy, |_| self.otherwise.lock().0)
+        let is_free = self.turn.try_lock().is_ok() && !self.is_never_asleep.load(Relaxed);
+        if is_free { self.otherwise.lock().0 } else { Busy }
     }
 }
 
@@ -57,6 +60,7 @@ impl Guest {
             cpus,
             parts: parts.into(),
             otherwise: (Idle, env.now()).into(),
+            is_never_asleep: false.into(),
             turn: Default::default(),
             cpu_time: cpu_time.into(),
         });
@@ -163,6 +167,15 @@ async fn a_guest_that_computes_for_seconds_before_its_first_answer_is_given_no_m
         join_all((0..600).map(|n| guest.ask(n * 100 * MS, work()))).await;
         assert_eq!(guest.most_inside.load(Relaxed), 4, "after {stall_ms} ms");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_that_always_waits_for_a_core_is_kept_at_work() {
+    let guest = Guest::new(10);
+    guest.processor.is_never_asleep.store(true, Relaxed);
+    let outcomes = join_all((0..600).map(|n| guest.ask(n * 100 * MS, guest.compute(50)))).await;
+    let (served, inside) = (outcomes.iter().flatten().count(), guest.most_inside.load(Relaxed));
+    assert!(served >= 130 && inside == 4, "it served {served}, and had {inside}");
 }
 
 #[tokio::test(start_paused = true)]
