@@ -33,6 +33,7 @@ pub use error::{DraftError, ReadError};
 pub use fetch::{Chunks, PackHomes, PackRead};
 pub use hash::{Hash, hash_pages};
 pub use manifest::Manifest;
+pub use map::KeptMap;
 pub use pack::PackId;
 pub use pages::{PageRun, PageSet, runs_of};
 pub use read_back::{InUse, ReadBack};

@@ -20,7 +20,7 @@ pub(crate) use self::frozen::Unsaved;
 use self::frozen::weight;
 use crate::cache::{CachePin, Pins};
 use crate::fetch::Source;
-use crate::map::{Found, Lookup, MapReader, NodeCache};
+use crate::map::{Found, KeptMap, Lookup, MapReader, NodeCache};
 use crate::pack::Chunk;
 use crate::prefetch::{self, Background, Forecast, PageList};
 use crate::tuning::{BATCH_PAGES, MAX_LOGGED_PACKS};
@@ -63,6 +63,8 @@ struct State {
     working_set: Option<Arc<PageList>>,
     /// The pages that a cold wake should read besides, if they are cached when a commit is made.
     likely: Arc<PageSet>,
+    /// See [`Space::keep_wake_plan`].
+    keeps_wake_plan: bool,
     /// Whether a page of which little has changed may be stored as a patch.
     takes_patches: bool,
     /// The pages that were fetched because the guest is expected to use them, or has asked to.
@@ -332,7 +334,15 @@ impl Space {
     /// Sets the pages that the next wake should have ready. The next commit saves them.
     pub fn set_working_set(&self, runs: Vec<PageRun>) {
         let set = Arc::new(PageList::new(runs, self.pages()));
-        self.0.state.lock().working_set = Some(set);
+        let mut state = self.0.state.lock();
+        (state.working_set, state.keeps_wake_plan) = (Some(set), false);
+    }
+
+    /// Lets the next commit leave the working set where it lies, and add all that it writes to the reads of
+    /// a cold wake. That commit's cost then follows what has changed, and not the size of the set. Each
+    /// such commit in a row gives a cold wake one more read.
+    pub fn keep_wake_plan(&self) {
+        self.0.state.lock().keeps_wake_plan = true;
     }
 
     /// Sets the pages that the next wake may well use besides its working set. Commits keep them with
@@ -451,13 +461,19 @@ impl Space {
             unsaved: unsaved.collect(),
             working_set: state.working_set.clone(),
             likely: state.likely.clone(),
+            keeps_wake_plan: state.keeps_wake_plan,
             takes_patches: state.takes_patches,
         }
     }
 
+    /// Keeps its page map at hand for a guest that stays in memory, and so will soon commit again.
+    pub fn keep_map(&self) -> KeptMap {
+        self.0.node_cache.keep_all()
+    }
+
     /// Drops what the cache or the bucket can give back. Call it when the machine goes to sleep.
     pub fn rest(&self) {
-        self.0.node_cache.clear();
+        self.0.node_cache.rest();
         self.0.background.forget_misses();
         self.0.state.lock().fetched = PageSet::default();
     }
@@ -515,7 +531,7 @@ impl Space {
     /// Moves to `manifest`, which holds the pages of `moment` up to this `serial` number.
     pub(crate) fn advance(&self, manifest: Manifest, moment: u64, serial: u64) {
         let mut state = self.0.state.lock();
-        state.manifest = manifest;
+        (state.manifest, state.keeps_wake_plan) = (manifest, false);
         assert!(moment <= state.written_pages, "a manifest holds only what its space has taken");
         state.saved_moment = state.saved_moment.max(moment);
         state.saved_serial = state.saved_serial.max(serial);

@@ -181,6 +181,8 @@ pub const EVICTION_PAUSE: Duration = Duration::from_secs(12);
 
 /// How many parsed nodes of its map a running space keeps (some 1.5 MiB).
 pub const CACHED_NODES: usize = 256;
+/// The same for a Linux guest's memory, whose patches alone may fill most of this.
+pub const KEPT_NODES: usize = 4 * CACHED_NODES;
 /// Each revolution of the cache's clock hand evicts the oldest one chunk in this many.
 pub const EVICT_ONE_IN: usize = 16;
 /// The hand doubles its stride each time that it has made this many steps in vain.

@@ -404,8 +404,8 @@ pub trait Guest: Any + Send + Sync {
         self.copy_ahead(max_pages).await
     }
 
-    /// Like [`Guest::copy_ahead_anyway`], but it copies however few pages have changed, if that shortens
-    /// the next capture. Returns their weight.
+    /// Like [`Guest::copy_ahead_anyway`], but it copies however few pages have changed, if that makes the
+    /// next capture much shorter. Returns their weight.
     async fn copy_changes(&self, _max_pages: usize) -> Result<usize, GuestError> {
         Ok(0)
     }

@@ -161,7 +161,7 @@ pub(crate) async fn read_ahead(disk: Arc<dyn Disk>, reads: Vec<PageRun>) {
     };
     // A read of a single run would be taken for the guest's own, and be read ahead of.
     let pairs: Vec<_> = reads.chunks(2).map(Vec::from).collect();
-    stream::iter(pairs).for_each_concurrent(MAX_PARALLEL_READS / 2, read).await;
+    stream::iter(pairs).for_each_concurrent(MAX_PARALLEL_READS, read).await;
 }
 
 fn parse(first_page: &[u8], disk_pages: u64) -> Option<(usize, usize, Vec<PageRun>)> {

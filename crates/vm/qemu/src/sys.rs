@@ -4,6 +4,7 @@
 
 use std::ffi::CString;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use rustix::thread::UnshareFlags;
@@ -21,6 +22,21 @@ pub fn take_inherited(number: RawFd) -> io::Result<OwnedFd> {
     let fd = unsafe { OwnedFd::from_raw_fd(number) };
     rustix::io::fcntl_setfd(&fd, rustix::io::FdFlags::CLOEXEC)?;
     Ok(fd)
+}
+
+/// Copies these `addresses` of another process to `out` in one call, and says whether that filled it.
+pub fn read_process(pid: u32, addresses: &[Range<u64>], out: &mut [u8]) -> bool {
+    let vector = |it: &Range<u64>| libc::iovec {
+        iov_base: it.start as *mut _,
+        iov_len: (it.end - it.start) as usize,
+    };
+    let theirs = Vec::from_iter(addresses.iter().map(vector));
+    let ours = libc::iovec { iov_base: out.as_mut_ptr().cast(), iov_len: out.len() };
+    // SAFETY: the kernel writes only to `out`, and takes the other addresses as the other process's.
+    let copied = unsafe {
+        libc::process_vm_readv(pid as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0)
+    };
+    copied == out.len() as isize
 }
 
 /// Has the runtime watch for a descriptor to become readable.

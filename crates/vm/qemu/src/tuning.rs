@@ -115,17 +115,20 @@ pub const BATCH_PAGES: u64 = 64;
 pub const SWEEP_PAGES: Range<u64> = 4..BATCH_PAGES;
 /// How long a faulting guest shares a core with the thread that serves it: about one request.
 pub const PIN_TIME: Duration = Duration::from_millis(20);
-/// A thread that installs a working set gets at least this many pages: a millisecond or two of
-/// work.
+/// A thread that installs a working set gets at least this many pages, and takes about as many at a
+/// time: a millisecond or two of work.
 pub const PAGES_PER_INSTALLER: usize = 256;
 /// The most threads that install one working set.
 pub const MAX_INSTALLERS: usize = 4;
 /// How many threads are kept for the calls that may wait for the host's own FUSE server.
 pub const MAX_IDLE_APART_THREADS: usize = 32;
-/// How many runs of pages a prefetch reads at once.
-pub const MAX_PARALLEL_READS: usize = 16;
+/// How many reads of the files that a guest boots from are made at once.
+pub const MAX_PARALLEL_READS: usize = 8;
 /// A thread that saves changed pages during a capture gets at least this many (16 MiB).
 pub const PAGES_PER_SAVER: usize = 4096;
+/// So few changed pages (8 MiB) are left to the capture. To copy them while the guest runs takes a second
+/// scan of the page tables, and many are written and copied again.
+pub const QUICK_CAPTURE_PAGES: usize = PAGES_PER_SAVER / 2;
 /// The most threads that one capture uses.
 pub const MAX_SAVERS: usize = 4;
 /// The memory of a running guest that has more unsaved pages than this (4 GiB) is not flushed.
@@ -141,6 +144,10 @@ pub const RECENT_CAPTURES: usize = 6;
 pub const RECURRING_BLOCK_PAGES: u64 = 128;
 /// At most so many blocks are noted (128 MiB).
 pub const MAX_RECURRING_BLOCKS: usize = 256;
+/// A working set is learnt again at one capture in so many, and sooner if it lacks one page in twice as many
+/// of those in use. No page is forgotten in between.
+pub const CAPTURES_PER_LESSON: usize = 4;
+const _: () = assert!(CAPTURES_PER_LESSON <= RECENT_CAPTURES);
 /// Fewer pages than this (2 MiB) are not worth the work of giving them back.
 pub const MIN_TRIM_PAGES: usize = 512;
 /// How many guests are trimmed at once.

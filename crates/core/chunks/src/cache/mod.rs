@@ -139,11 +139,26 @@ impl Cache {
         (unused as u64, probationary as u64)
     }
 
-    /// Whether it believes that it holds this chunk. Asking does not count as a use.
-    pub(crate) fn holds(&self, hash: Hash) -> bool {
-        let mut holds = false;
-        self.for_each_tier(|tier| holds |= tier.index.read().find(hash.prefix()).is_some());
-        holds
+    /// Whether it believes that it holds each of these chunks. Asking does not count as a use.
+    pub(crate) fn holds(&self, hashes: impl Iterator<Item = Hash>) -> Vec<bool> {
+        let keys = Vec::from_iter(hashes.map(|hash| hash.prefix()));
+        let mut held = vec![false; keys.len()];
+        // With no lock between them, the processor waits for the memory of several searches at once.
+        for (keys, held) in keys.chunks(BATCH_PAGES).zip(held.chunks_mut(BATCH_PAGES)) {
+            self.for_each_tier(|tier| {
+                let index = tier.index.read();
+                keys.iter()
+                    .zip(&mut *held)
+                    .for_each(|(&key, held)| *held |= index.find(key).is_some());
+            });
+        }
+        held
+    }
+
+    /// Retains the items that it does not believe it holds. Nor does this count as a use.
+    pub(crate) fn retain_unheld<T>(&self, items: &mut Vec<T>, hash: impl Fn(&T) -> Hash) {
+        let mut held = self.holds(items.iter().map(hash)).into_iter();
+        items.retain(|_| held.next() == Some(false));
     }
 
     /// How many times it has started afresh.

@@ -53,6 +53,10 @@ pub(super) struct Plan {
 }
 
 impl Plan {
+    pub fn moves_nothing(&self) -> bool {
+        self.emptied.is_empty() && self.gathered.is_empty() && !self.sheds_patches
+    }
+
     pub fn gathers(&self, place: Place) -> bool {
         let after =
             self.gathered.partition_point(|it| (it.pack, it.first) <= (place.pack, place.index));
@@ -100,6 +104,11 @@ impl Planner<'_> {
         plan.sheds_patches = self.layout.patch_chunks() > PATCH_CHUNKS.end;
         plan.patch_layers = self.patch_layers(&plan);
         plan
+    }
+
+    /// The plan of a commit that moves nothing, and so need not know where the hot pages are.
+    pub fn plan_no_moves(self) -> Plan {
+        Plan { patch_layers: self.patch_layers(&Plan::default()), ..Plan::default() }
     }
 
     fn patch_layers(&self, plan: &Plan) -> usize {
@@ -356,6 +365,14 @@ pub(super) fn next_credit(credit: i64, changed: u64, written: u64, hot_pages: us
     let earned = (changed + percent / 100) as i64 - written as i64;
     // Debt beyond one gathering is forgiven, or a bad spell would leave wakes slow for long after.
     credit.saturating_add(earned).clamp(-2 * hot_pages as i64, MAX_CREDIT_CHUNKS)
+}
+
+/// What a cold wake should read after a commit that has not looked for the hot chunks: what it would
+/// have read before, and all of the new packs.
+pub(super) fn wake_reads_after(old: &Layout, new: &Layout) -> Vec<Extent> {
+    let kept = old.wake_reads.iter().copied().filter(|it| new.packs.contains_key(&it.pack));
+    let added = new.packs.iter().filter(|(number, _)| !old.packs.contains_key(number));
+    kept.chain(added.map(|(&pack, it)| Extent { pack, first: 0, count: it.count })).collect()
 }
 
 /// What a cold wake should read at once: the working set's list, the eager layers, the upper nodes

@@ -122,6 +122,10 @@ impl Staged {
         for Advance { space, manifest, moment, serial, superseded, hot } in self.advances {
             space.advance(manifest.clone(), moment, serial);
             self.chunks.0.cache.supersede(&superseded);
+            space.node_cache().forget(&superseded);
+            if !hot.is_empty() {
+                space.node_cache().refresh_in(&self.chunks.0.cache);
+            }
             space.background().keep_cached(manifest, hot);
         }
     }

@@ -21,7 +21,7 @@ use crate::hash::{Hash, hash_pages};
 use crate::map::{Chains, Entry, Found, Lookup, MapReader, Patch, merge, overlay};
 use crate::pack::Chunk;
 use crate::prefetch::PageList;
-use crate::tuning::{MIN_PATCHED_PAGES, PATCH_CHUNKS};
+use crate::tuning::{MAX_SETTLING_CHUNKS, MIN_PATCHED_PAGES, PATCH_CHUNKS};
 use crate::{DraftError, Frozen, Manifest, PackId, Page, ReadError};
 
 pub(super) struct Outcome {
@@ -95,9 +95,13 @@ pub(super) async fn prepare(
         delta: BTreeMap::new(),
         patches: Vec::new(),
         superseded: Vec::new(),
+        unplanned_pages: None,
         packer: Packer::new(writer, &base.0, frozen.space.pages()),
     };
     let hot_pages = working_set.hot_pages(frozen.space.pages());
+    if same_list && commit.may_keep_wake_plan(frozen, &shared) {
+        commit.unplanned_pages = Some(hot_pages.len());
+    }
     let (mut items, changed) = commit.compare(frozen, hot_pages).await?;
     if same_list && commit.delta.is_empty() && commit.patches.is_empty() {
         return Ok(unchanged);
@@ -139,10 +143,20 @@ struct Commit<'a> {
     /// The new layer of patches, by page.
     patches: Vec<Patch>,
     superseded: Vec<Hash>,
+    /// If it keeps the last commit's plan of a cold wake, how many pages are hot. `hot` is then empty.
+    unplanned_pages: Option<usize>,
     packer: Packer<'a>,
 }
 
 impl Commit<'_> {
+    /// A commit that is large, or has to move chunks, must know which pages are hot.
+    fn may_keep_wake_plan(&self, frozen: &Frozen, shared: &BTreeSet<&PackId>) -> bool {
+        frozen.keeps_wake_plan
+            && frozen.unsaved.len() as u64 <= MAX_SETTLING_CHUNKS
+            && !self.source.layout.wake_reads.is_empty()
+            && self.plan(0, shared.clone()).moves_nothing()
+    }
+
     /// Looks up the pages that are `hot` or likely, and returns the bases and chains of those written.
     async fn look_up(
         &mut self,
@@ -150,7 +164,11 @@ impl Commit<'_> {
         hot: Vec<u64>,
     ) -> Result<(Vec<Option<Chunk>>, Chains), ReadError> {
         let (sure, mut hot) = (hot.len(), hot);
-        hot.extend(frozen.likely.without(&hot.iter().copied().collect()).iter());
+        match self.unplanned_pages {
+            Some(_) => hot.clear(),
+            None => hot.extend(frozen.likely.without(&hot.iter().copied().collect()).iter()),
+        }
+        let sure = sure.min(hot.len());
         let written = frozen.unsaved.iter().map(|it| it.page);
         let pages: Vec<u64> = hot.iter().copied().chain(written).collect();
         let Lookup { found, chains } = self.map.find_with_chains_from(&pages, hot.len()).await?;
@@ -163,7 +181,9 @@ impl Commit<'_> {
             .collect();
 
         let cache = &self.source.chunks.0.cache;
-        let is_cached = |it: &HotPage| it.chunk.is_some_and(|chunk| cache.holds(chunk.hash));
+        let likely = self.hot[sure..].iter().filter_map(|it| Some(it.chunk?.hash));
+        let mut held = cache.holds(likely).into_iter();
+        let mut is_cached = |it: &HotPage| it.chunk.is_some() && held.next() == Some(true);
         let is_written = |page| frozen.unsaved.binary_search_by_key(&page, |it| it.page).is_ok();
         self.hot.extract_if(sure.., |it| !is_cached(it) && !is_written(it.page)).for_each(drop);
         self.hot.sort_by_key(|hot| hot.page);
@@ -272,8 +292,11 @@ impl Commit<'_> {
         let (layout, log) = (&self.packer.layout, &self.packer.writer.entry.log);
         let (hot_pages, hot_places) = (self.hot.len(), self.hot_places());
         let (fresh, capacity) = ((fresh + self.patch_chunks()) as u64, self.packer.capacity as u64);
-        let mut plan =
-            Planner { layout, log, shared, fresh, capacity, hot_pages, hot_places }.plan();
+        let planner = Planner { layout, log, shared, fresh, capacity, hot_pages, hot_places };
+        if self.unplanned_pages.is_some() {
+            return planner.plan_no_moves();
+        }
+        let mut plan = planner.plan();
         // Over a narrow link a commit was sized for its own pages, and must not take several times
         // as long.
         if let Some(pack_bytes) = self.source.chunks.0.bucket.limiter().max_upload_bytes() {
@@ -382,11 +405,15 @@ impl Commit<'_> {
         let mut superseded = BTreeSet::from_iter(self.superseded.drain(..));
         needed.for_each(|hash| _ = superseded.remove(&hash));
 
-        let (hot_places, hot_pages) = (self.hot_places(), self.hot.len());
+        let (hot_places, hot_pages) =
+            (self.hot_places(), self.unplanned_pages.unwrap_or(self.hot.len()));
         let written = self.packer.pushed.len() as u64;
         counter!("roost_chunks_written_bytes_total").increment(written * PAGE_BYTES as u64);
         let mut layout = self.packer.finish().await;
-        layout.wake_reads = compaction::wake_reads(&layout, hot_places, hot_pages);
+        layout.wake_reads = match self.unplanned_pages {
+            Some(_) => compaction::wake_reads_after(self.source.layout, &layout),
+            None => compaction::wake_reads(&layout, hot_places, hot_pages),
+        };
         layout.credit = compaction::next_credit(layout.credit, changed as u64, written, hot_pages);
         // Nobody could read a record with an unsound manifest, yet its old packs would be deleted.
         if !layout.is_sound() {

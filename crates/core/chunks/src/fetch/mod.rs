@@ -61,10 +61,23 @@ struct InFlightRead {
     /// These are counted from the start of the object.
     indexes: Range<u32>,
     class: Class,
+    wish: Wish,
     outcome: SharedRead,
 }
 
+/// What a read is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Wish {
+    /// Its chunks are cached, and are handed to those who wait for it.
+    Bytes(Segment),
+    /// They are only cached, and nobody who needs their bytes joins it.
+    Cached(Segment),
+}
+
 pub(crate) type SharedRead = Shared<oneshot::Receiver<Result<Arc<Fetched>, ReadError>>>;
+
+// A batch is whole frames, so none is decompressed twice.
+const _: () = assert!((BATCH_PAGES as u32).is_multiple_of(crate::frames::FRAME_CHUNKS));
 
 /// A range of a pack. It may be shorter than was asked for, and hold anything.
 pub(crate) struct Fetched {
@@ -80,6 +93,26 @@ impl Fetched {
         let bytes = pack.unpack(indexes, stored);
         let hashes = hash_pages(bytes.as_chunks().0);
         Self { first: indexes.start, hashes, bytes, is_from_home: false }
+    }
+
+    /// Unpacks a batch at a time, which stays in a core's cache until `keep` has had it. The result
+    /// has only the hashes.
+    fn passing_through(
+        pack: &Pack,
+        indexes: &Range<u32>,
+        stored: &Bytes,
+        keep: impl Fn(&Self),
+    ) -> Self {
+        let (start, mut hashes) = (pack.bytes_of(indexes).start, Vec::new());
+        for first in indexes.clone().step_by(BATCH_PAGES) {
+            let batch = first..indexes.end.min(first + BATCH_PAGES as u32);
+            let (bytes, within) = (pack.bytes_of(&batch), |at| (at - start) as usize);
+            let [from, to] = [bytes.start, bytes.end].map(|at| stored.len().min(within(at)));
+            let batch = Self::new(pack, &batch, stored.slice(from..to));
+            keep(&batch);
+            hashes.extend(batch.hashes);
+        }
+        Self { first: indexes.start, hashes, bytes: Bytes::new(), is_from_home: false }
     }
 
     /// The chunk's bytes, if they are what they should be.
@@ -167,13 +200,14 @@ impl Chunks {
         needed: Range<u32>,
         wanted: Range<u32>,
         class: Class,
-        segment: Segment,
+        wish: Wish,
     ) -> SharedRead {
         let mut reads = self.0.reads.lock();
         let reads = reads.entry(pack.id.clone()).or_default();
         // A waiting request must not queue behind a read of a lesser class.
         let serves = |read: &&InFlightRead| {
             (read.class == class || read.class == Class::Waiting)
+                && !matches!((wish, read.wish), (Wish::Bytes(_), Wish::Cached(_)))
                 && read.indexes.start <= needed.start
                 && needed.end <= read.indexes.end
         };
@@ -182,16 +216,18 @@ impl Chunks {
         }
         let (sender, receiver) = oneshot::channel();
         let outcome = receiver.shared();
-        reads.push(InFlightRead { indexes: wanted.clone(), class, outcome: outcome.clone() });
+        reads.push(InFlightRead { indexes: wanted.clone(), class, wish, outcome: outcome.clone() });
         let (chunks, id, pack) = (self.clone(), pack.id.clone(), pack.clone());
         self.0.env.spawn(async move {
-            let fetched = chunks.fetch(pack, &wanted, class, segment).await;
+            let fetched = chunks.fetch(pack, &wanted, class, wish).await;
             if let Ok(fetched) = &fetched {
                 chunks.0.recent_reads.lock().record(&id, fetched.first, &fetched.hashes);
             }
             let mut all = chunks.0.reads.lock();
             if let Some(reads) = all.get_mut(&id) {
-                reads.retain(|read| (&read.indexes, read.class) != (&wanted, class));
+                reads.retain(|read| {
+                    (&read.indexes, read.class, read.wish) != (&wanted, class, wish)
+                });
                 if reads.is_empty() {
                     all.remove(&id);
                 }
@@ -207,7 +243,7 @@ impl Chunks {
         pack: Pack,
         indexes: &Range<u32>,
         class: Class,
-        segment: Segment,
+        wish: Wish,
     ) -> Result<Arc<Fetched>, ReadError> {
         let range = pack.bytes_of(indexes);
         let (bytes, is_from_home) = match self.ask_home(&pack.id, range.clone(), class).await {
@@ -216,9 +252,17 @@ impl Chunks {
         };
         let (wanted, cache) = (indexes.clone(), self.0.cache.clone());
         let keep = move || {
-            let fetched = Fetched { is_from_home, ..Fetched::new(&pack, &wanted, bytes) };
-            cache.insert(&fetched.hashes, fetched.bytes.as_chunks().0, segment);
-            Arc::new(fetched)
+            let (Wish::Bytes(segment) | Wish::Cached(segment)) = wish;
+            let insert = |it: &Fetched| cache.insert(&it.hashes, it.bytes.as_chunks().0, segment);
+            let fetched = match wish {
+                Wish::Cached(_) => Fetched::passing_through(&pack, &wanted, &bytes, insert),
+                Wish::Bytes(_) => {
+                    let fetched = Fetched::new(&pack, &wanted, bytes);
+                    insert(&fetched);
+                    fetched
+                }
+            };
+            Arc::new(Fetched { is_from_home, ..fetched })
         };
         let _thread = match class {
             Class::Background => self.0.background_threads.acquire().await.ok(),
@@ -320,7 +364,10 @@ impl<'a> Source<'a> {
         extents: &[Extent],
         segment: Segment,
     ) -> Result<(), ReadError> {
-        let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0, segment));
+        // A guest that misses may join any read that is waited for.
+        let wish = if self.class == Class::Background { Wish::Cached } else { Wish::Bytes };
+        let wish = wish(segment);
+        let reads = stream::iter(0..extents.len()).map(|at| self.read(extents[at], 0, wish));
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some(read) = reads.next().await {
             read?;
@@ -334,6 +381,7 @@ impl<'a> Source<'a> {
         mut wanted: Vec<(Chunk, usize)>,
         mut deliver: impl FnMut(usize, &Page),
     ) -> Result<(), ReadError> {
+        const WISH: Wish = Wish::Bytes(Segment::Probationary);
         wanted.sort_unstable();
         let places = wanted.iter().map(|(chunk, _)| chunk.place);
         let mut next = 0;
@@ -345,8 +393,7 @@ impl<'a> Source<'a> {
             })
             .collect();
         let reads = stream::iter(plan).map(|(extent, members)| {
-            self.read(extent, self.margin, Segment::Probationary)
-                .map(move |fetched| (fetched, extent, members))
+            self.read(extent, self.margin, WISH).map(move |fetched| (fetched, extent, members))
         });
         let mut reads = reads.buffer_unordered(PARALLEL_READS);
         while let Some((fetched, extent, members)) = reads.next().await {
@@ -359,8 +406,7 @@ impl<'a> Source<'a> {
                 let Range { start, end } = extent.indexes();
                 let indexes = pack.widen(pack.start + start..pack.start + end);
                 let chunks = self.chunks.without_homes();
-                fetched =
-                    chunks.fetch(pack.clone(), &indexes, self.class, Segment::Probationary).await?;
+                fetched = chunks.fetch(pack.clone(), &indexes, self.class, WISH).await?;
             }
             for (chunk, at) in members {
                 deliver(*at, fetched.verified(pack, chunk)?);
@@ -373,7 +419,7 @@ impl<'a> Source<'a> {
         &self,
         extent: Extent,
         margin: u32,
-        segment: Segment,
+        wish: Wish,
     ) -> Result<Arc<Fetched>, ReadError> {
         let pack = self.layout.pack(extent.places().next_back().ok_or(ReadError::Malformed)?)?;
         let Range { start, end } = extent.indexes();
@@ -381,8 +427,7 @@ impl<'a> Source<'a> {
         let wanted =
             pack.start + start.saturating_sub(margin)..pack.start + pack.count.min(end + margin);
         self.fetches.fetch_add(1, Ordering::Relaxed);
-        let outcome =
-            self.chunks.join_or_start(pack, needed, pack.widen(wanted), self.class, segment);
+        let outcome = self.chunks.join_or_start(pack, needed, pack.widen(wanted), self.class, wish);
         outcome.await.unwrap_or(Err(STOPPING))
     }
 }

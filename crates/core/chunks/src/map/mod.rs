@@ -1,40 +1,22 @@
 //! Reading the page map. Only the nodes on the way to the pages asked for are loaded.
 
 mod node;
+mod node_cache;
 mod patch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-
 pub(crate) use self::node::{Entry, FANOUT, Node};
+pub use self::node_cache::KeptMap;
+pub(crate) use self::node_cache::NodeCache;
 pub(crate) use self::patch::{Chains, MAX_CHAIN_BYTES, Patch, difference, merge};
 use crate::fetch::Source;
 use crate::hash::Hash;
 use crate::manifest::Layer;
 use crate::pack::Chunk;
-use crate::tuning::{BATCH_PAGES, CACHED_NODES};
+use crate::tuning::BATCH_PAGES;
 use crate::{ReadError, ZERO_PAGE};
-
-/// The nodes that a space used lately.
-#[derive(Default)]
-pub(crate) struct NodeCache(Mutex<BTreeMap<Hash, Arc<Node>>>);
-
-impl NodeCache {
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-
-    pub fn keep(&self, hash: Hash, node: Arc<Node>) {
-        let mut nodes = self.0.lock();
-        if nodes.len() >= CACHED_NODES {
-            // The lowest hash is as good as a random choice.
-            nodes.pop_first();
-        }
-        nodes.insert(hash, node);
-    }
-}
 
 /// What the map says of a page.
 #[derive(Clone, Copy, Debug)]
@@ -248,7 +230,7 @@ impl<'a> MapReader<'a> {
 
     fn node(&self, chunk: Chunk) -> Result<Option<Arc<Node>>, ReadError> {
         let known = self.fetched.get(&chunk.hash).cloned();
-        if let Some(node) = known.or_else(|| self.node_cache.0.lock().get(&chunk.hash).cloned()) {
+        if let Some(node) = known.or_else(|| self.node_cache.get(chunk.hash)) {
             return Ok(Some(node));
         }
         let mut bytes = ZERO_PAGE;

@@ -87,6 +87,7 @@ impl Node {
     fn decode_patches(bytes: &Page) -> Option<Self> {
         let count = u16::from_le_bytes([bytes[1], bytes[2]]);
         let (body, mut patches) = (Bytes::copy_from_slice(&bytes[HEADER_BYTES..]), Vec::new());
+        patches.reserve_exact(usize::from(count).min(PAGE_BYTES / size_of::<u64>()));
         let (mut rest, mut page) = (&body[..], 0_u64);
         for _ in 0..count {
             let ((step, is_first, check, difference), after): (StoredPatch, _) =
@@ -97,6 +98,12 @@ impl Node {
             patches.push(Patch { page, is_first, check, difference });
         }
         Some(Self { height: 0, entries: Vec::new(), patches })
+    }
+
+    /// About how much memory it takes. Its patches share one copy of the chunk.
+    pub fn bytes(&self) -> usize {
+        let differences = if self.patches.is_empty() { 0 } else { PAGE_BYTES };
+        size_of_val(&self.entries[..]) + size_of_val(&self.patches[..]) + differences
     }
 
     /// The nodes below it.

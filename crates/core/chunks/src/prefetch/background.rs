@@ -241,7 +241,7 @@ impl Source<'_> {
         let chunks = view.into_iter().filter_map(|(_, chunk)| chunk).filter(is_covered);
         let (mut chunks, cache) = (Vec::from_iter(chunks), self.chunks.0.cache.clone());
         let absent = self.chunks.compute(chunks.len(), move || {
-            chunks.retain(|chunk| !cache.holds(chunk.hash));
+            cache.retain_unheld(&mut chunks, |chunk| chunk.hash);
             chunks
         });
         let absent = absent.await;
@@ -257,14 +257,14 @@ impl Source<'_> {
     #[roost_types::boxed]
     async fn warm_probationary(
         &self,
-        chunks: Vec<Chunk>,
+        mut chunks: Vec<Chunk>,
         plan: fn(Vec<Place>) -> Vec<Extent>,
     ) -> Result<u64, ReadError> {
         let (cache, count) = (self.chunks.0.cache.clone(), chunks.len());
         let is_background = self.class == Class::Background;
         let plan = move || {
-            let absent = chunks.into_iter().filter(|chunk| !cache.holds(chunk.hash));
-            plan(absent.map(|chunk| chunk.place).collect())
+            cache.retain_unheld(&mut chunks, |chunk| chunk.hash);
+            plan(chunks.iter().map(|chunk| chunk.place).collect())
         };
         let read = |extent: Extent| async move {
             let host = &self.chunks.0;

@@ -197,8 +197,8 @@ impl Borrowing<'_> {
         let (host, count) = (self.source.chunks, chunks.len());
         let cache = host.0.cache.clone();
         let plan = move || {
-            let absent =
-                Vec::from_iter(chunks.iter().map(|it| it.hash).filter(|&it| !cache.holds(it)));
+            let mut absent = Vec::from_iter(chunks.iter().map(|it| it.hash));
+            cache.retain_unheld(&mut absent, |hash| *hash);
             Vec::from_iter(absent.chunks(LENT_CHUNKS).map(Vec::from))
         };
         let borrow = |hashes: Vec<Hash>| async move {

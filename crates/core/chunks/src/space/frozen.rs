@@ -24,6 +24,7 @@ pub struct Frozen {
     pub(crate) unsaved: Arc<[Unsaved]>,
     pub(crate) working_set: Option<Arc<PageList>>,
     pub(crate) likely: Arc<PageSet>,
+    pub(crate) keeps_wake_plan: bool,
     pub(crate) takes_patches: bool,
 }
 

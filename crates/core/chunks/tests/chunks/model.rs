@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use roost_chunks::{
-    Cache, Chunks, Frozen, InUse, Manifest, MemoryMedium, PageRun, ReadBack, Space, verify,
+    Cache, Chunks, Frozen, InUse, KeptMap, Manifest, MemoryMedium, PageRun, ReadBack, Space, verify,
 };
 use roost_store::Class;
 use roost_types::PAGE_BYTES;
@@ -64,6 +64,8 @@ enum Step {
         space: usize,
         runs: Vec<PageRun>,
     },
+    /// Whether its guest stays in memory, so that its first space keeps its map and its plan of a wake.
+    Stay(bool),
     Freeze,
     Commit {
         waiting: bool,
@@ -106,6 +108,7 @@ fn steps() -> impl Strategy<Value = Step> {
         4 => (space(), vec(runs(50), 0..5)).prop_map(|(space, runs)| Step::Read { space, runs }),
         3 => (space(), vec(runs(8), 0..60))
             .prop_map(|(space, runs)| Step::SetWorkingSet { space, runs }),
+        3 => prop::bool::weighted(0.7).prop_map(Step::Stay),
         2 => Just(Step::Freeze),
         8 => any::<bool>().prop_map(|waiting| Step::Commit { waiting }),
         2 => Just(Step::FailCommit),
@@ -126,13 +129,14 @@ struct Machine {
     saved: [Table; 2],
     manifests: [Manifest; 2],
     frozen: Option<([Frozen; 2], [Table; 2])>,
+    kept_map: Option<KeptMap>,
 }
 
 impl Machine {
     fn open(host: &Chunks, name: String, manifests: [Manifest; 2], saved: [Table; 2]) -> Self {
         let spaces =
             manifests.clone().map(|manifest| Space::open(host, manifest, PAGES).with_patches());
-        Self { name, spaces, now: saved.clone(), saved, manifests, frozen: None }
+        Self { name, spaces, now: saved.clone(), saved, manifests, frozen: None, kept_map: None }
     }
 
     fn reopen(&self, host: &Chunks, name: String) -> Self {
@@ -153,6 +157,7 @@ impl Machine {
     }
 
     fn freeze(&self) -> ([Frozen; 2], [Table; 2]) {
+        self.kept_map.iter().for_each(|_| self.spaces[0].keep_wake_plan());
         (self.spaces.each_ref().map(Space::freeze), self.now.clone())
     }
 
@@ -215,6 +220,7 @@ impl World {
             }
             Step::Read { space, runs } => machine.check(space, &runs).await,
             Step::SetWorkingSet { space, runs } => machine.spaces[space].set_working_set(runs),
+            Step::Stay(stays) => machine.kept_map = stays.then(|| machine.spaces[0].keep_map()),
             Step::Freeze => machine.frozen = Some(machine.freeze()),
             Step::Commit { waiting } => {
                 rig.class = if waiting { Class::Waiting } else { Class::Suspend };

@@ -87,6 +87,57 @@ fn small_changes_upload_little_and_a_drifting_working_set_wakes_in_few_reads() {
     });
 }
 
+/// Sleeps of which one in a `period` plans the cold wake. Gives the most reads of such a wake, and the KiB
+/// that were uploaded, once the working set has been gathered.
+async fn costs_of_planning_every(period: usize) -> (u64, u64) {
+    const PAGES: u64 = 24_000;
+    let mut memory = Memory::new(PAGES).await;
+    let (set, _kept) = (Vec::from_iter((0..PAGES).step_by(8)), memory.space.keep_map());
+    let (runs, mut reads, mut uploads) = (runs_of(set.iter().copied()), Vec::new(), Vec::new());
+    for sleep in 0..48 {
+        memory.edit(set[..500].iter().copied(), 64 * (sleep % 4), 24);
+        memory.edit(set[500 + 20 * sleep..][..20].iter().copied(), 0, PAGE_BYTES);
+        match sleep % period {
+            0 => memory.space.set_working_set(runs.clone()),
+            _ => memory.space.keep_wake_plan(),
+        }
+        uploads.push(memory.sleep().await);
+        if sleep >= 12 {
+            let (count, bytes, rounds) =
+                cold_wake(&memory.rig, memory.space.manifest(), &runs).await;
+            let times = bytes as f64 / (set.len() * PAGE_BYTES) as f64;
+            assert!(times <= 1.5 && rounds == 1, "{times}, {rounds}");
+            assert!(reads.last().is_none_or(|last| count <= last + 1), "{reads:?}, {count}");
+            reads.push(count);
+        }
+    }
+    memory.assert_bucket_holds_it().await;
+    (reads.into_iter().max().unwrap(), uploads[12..].iter().sum())
+}
+
+#[test]
+fn sleeps_that_keep_the_plan_of_a_cold_wake_each_add_one_read_to_its_one_round() {
+    let [(reads, kib), (more_reads, other_kib)] = [1, 4].map(|it| run(costs_of_planning_every(it)));
+    assert!(more_reads <= reads + 4 && other_kib <= kib, "{more_reads}, {other_kib} of {kib}");
+}
+
+#[test]
+fn a_kept_map_outlasts_sleeps_and_is_dropped_with_its_guest() {
+    run(async {
+        let mut memory = Memory::new(8000).await;
+        let (kept, mut most_bytes) = (memory.space.keep_map(), 0);
+        for sleep in 0..40 {
+            memory.edit((0..8000).step_by(40), 0, 8);
+            memory.sleep().await;
+            most_bytes = if sleep < 5 { most_bytes.max(kept.bytes()) } else { most_bytes };
+            // The layers of patches that have been merged do not pile up.
+            assert!((8000 * 48..=most_bytes).contains(&kept.bytes()), "{}", kept.bytes());
+        }
+        drop(kept);
+        assert_eq!(memory.space.keep_map().bytes(), 0);
+    });
+}
+
 #[test]
 fn a_forks_first_sleep_copies_none_of_its_parents_pages() {
     const PAGES: u64 = 24_000;

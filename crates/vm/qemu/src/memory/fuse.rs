@@ -25,7 +25,7 @@ use super::page_cache::PageCache;
 use super::pinning::Pinning;
 use crate::boot::Boot;
 use crate::jail;
-use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, MAX_PARALLEL_READS, PAGES_PER_INSTALLER};
+use crate::tuning::{BATCH_PAGES, MAX_INSTALLERS, PAGES_PER_INSTALLER};
 
 /// One of the files.
 #[derive(Clone, Copy, PartialEq)]
@@ -143,7 +143,7 @@ impl FuseFiles {
 
     fn store(&self, runs: &[PageRun]) {
         let mut buffer = Vec::new();
-        for group in runs.chunks(MAX_PARALLEL_READS).take_while(|_| !self.stop.is_cancelled()) {
+        for group in groups_of(runs).take_while(|_| !self.stop.is_cancelled()) {
             let _storing = self.storing.blocking_read();
             let Some(source) = self.source.lock().clone() else { return };
             buffer.resize(group.iter().map(|run| run.count as usize * PAGE_BYTES).sum(), 0);
@@ -160,6 +160,11 @@ impl FuseFiles {
     /// The pages that are in the kernel's cache, unless it has needed their room.
     pub fn cached(&self) -> PageSet {
         self.cache.lock().cached.clone()
+    }
+
+    /// How many pages the guest has faulted on, or swept through, since its last capture.
+    pub fn faulted_pages(&self) -> usize {
+        self.cache.lock().used.len()
     }
 
     /// Keeps the faults of several wakes from adding up to what looks like a sweep.
@@ -297,6 +302,19 @@ impl FuseFiles {
             flags: 0,
         }
     }
+}
+
+/// The runs that are installed together. Most runs are a page or two, and each group costs a search of
+/// the page map and a change of thread.
+fn groups_of(mut runs: &[PageRun]) -> impl Iterator<Item = &[PageRun]> {
+    std::iter::from_fn(move || {
+        let mut pages = 0;
+        let last = runs.iter().position(|run| {
+            pages += run.count as usize;
+            pages >= PAGES_PER_INSTALLER
+        });
+        runs.split_off(..last.map_or(runs.len(), |at| at + 1)).filter(|it| !it.is_empty())
+    })
 }
 
 struct Server(Arc<FuseFiles>);

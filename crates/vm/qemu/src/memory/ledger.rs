@@ -31,6 +31,9 @@ pub struct Ledger {
     recent: BTreeMap<u64, Hash>,
     /// The pages that have been written since the last capture, as far as they have been copied.
     changed: PageSet,
+    /// QEMU's count of page faults at the last capture.
+    #[serde(skip)]
+    faults: Option<u64>,
     /// The page from which [`Ledger::copy_ahead`] goes on.
     next_ahead: u64,
     /// The pages in QEMU's page tables at the last capture, and those that were its own copies.
@@ -79,6 +82,11 @@ impl Ledger {
         }
     }
 
+    /// A guess at the most pages that have been written since the last capture, which takes no scan.
+    pub fn guess_written(&self, mapping: &Mapping) -> Option<usize> {
+        Some(mapping.faults()?.checked_sub(self.faults?)? as usize)
+    }
+
     /// This blocks.
     pub fn scan(&self, saving: Saving) -> io::Result<Scan> {
         let mut copies = self.copies.clone();
@@ -125,7 +133,7 @@ impl Ledger {
         self.copies.add(&used);
         used.add(&scan.mapped.without(&self.mapped));
         self.residency.note(used);
-        self.mapped = scan.mapped;
+        (self.mapped, self.faults) = (scan.mapped, saving.mapping.faults());
         Ok(())
     }
 

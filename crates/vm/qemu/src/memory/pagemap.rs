@@ -33,6 +33,7 @@ pub struct Scan {
 
 /// The files stay tied to the process that they were opened for, even if its id is used again.
 pub struct Mapping {
+    pid: u32,
     page_table: File,
     contents: File,
     status: File,
@@ -58,7 +59,7 @@ impl Mapping {
             write_tracking::begin(userfaultfd, address..address + pages * PAGE_BYTES as u64)?;
         }
         let translations = translations(&maps);
-        Ok(Self { page_table, contents, status, address, pages, translations })
+        Ok(Self { pid, page_table, contents, status, address, pages, translations })
     }
 
     /// Has the kernel provide the memory that a wake's translated code will fill, by writing back
@@ -114,16 +115,35 @@ impl Mapping {
         let mut buffer = READ_BUFFER.take();
         buffer.resize(BATCH_PAGES as usize, [0; PAGE_BYTES]);
         for batch in pages.chunks(buffer.len()) {
-            let mut filled = 0;
-            for run in runs_of(batch.iter().copied()) {
-                let out = buffer[filled..][..run.count as usize].as_flattened_mut();
-                self.contents.read_exact_at(out, self.address_of(run.first)?)?;
-                filled += run.count as usize;
-            }
-            visit(batch, &buffer[..filled]);
+            self.read_batch(batch, buffer[..batch.len()].as_flattened_mut())?;
+            visit(batch, &buffer[..batch.len()]);
         }
         READ_BUFFER.set(buffer);
         Ok(())
+    }
+
+    fn read_batch(&self, pages: &[u64], mut out: &mut [u8]) -> io::Result<()> {
+        pages.iter().try_for_each(|&page| self.address_of(page).map(drop))?;
+        let runs = runs_of(pages.iter().copied());
+        let runs = Vec::from_iter(runs.iter().map(|run| self.addresses(run.pages())));
+        if crate::sys::read_process(self.pid, &runs, out) {
+            // That call names QEMU by its id, which passes to no other process while QEMU lives.
+            return self.check_alive();
+        }
+        // A sandbox may forbid it. The file takes a call for each run, and copies each page twice.
+        for Range { start, end } in runs {
+            let (run, rest) = out.split_at_mut((end - start) as usize);
+            self.contents.read_exact_at(run, start)?;
+            out = rest;
+        }
+        Ok(())
+    }
+
+    /// How many page faults QEMU has had. The first write to a page since its capture is one.
+    pub fn faults(&self) -> Option<u64> {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        let field = |at| stat.rsplit_once(") ")?.1.split(' ').nth(at)?.parse::<u64>().ok();
+        Some(field(7)? + field(9)?)
     }
 
     /// Fails if QEMU is dying, so that what has been read may be wrong.

@@ -156,7 +156,9 @@ impl Qemu {
             if installed.current_version().await.map_err(io::Error::other)? != config.qemu {
                 return Err(io::Error::other("QEMU has just been upgraded"));
             }
-            if let [only] = qmp.processor_threads().await?[..] {
+            if crate::platform::cores() > 1
+                && let [only] = qmp.processor_threads().await?[..]
+            {
                 files.pinning.processor.get_or_init(|| only);
             }
             let mapping = Mapping::find(pid, config.memory_pages, Some(tracker))?.into();

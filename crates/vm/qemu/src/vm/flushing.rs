@@ -5,6 +5,7 @@ use roost_driver::GuestError;
 
 use super::Vm;
 use crate::memory::{Ledger, Saving};
+use crate::tuning::QUICK_CAPTURE_PAGES;
 
 impl Vm {
     /// See [`roost_driver::Guest::copy_ahead`]. It refuses a guest that has changed more than the `most` pages.
@@ -34,6 +35,11 @@ impl Vm {
             return Ok(0);
         }
         let ledger = self.ledger.clone().lock_owned().await;
+        // KVM may leave a page that is not at hand to a kernel thread, whose faults are not QEMU's.
+        let written = ledger.guess_written(&self.qemu.mapping);
+        if written.is_some_and(|it| it + self.qemu.files.faulted_pages() <= QUICK_CAPTURE_PAGES) {
+            return Ok(0);
+        }
         let copy = move |ledger: &mut Ledger, saving: Saving| {
             ledger.discard_freed(saving, false);
             let (before, written) = (saving.space.written_weight(), ledger.scan(saving)?.written);

@@ -5,6 +5,7 @@ mod device_state;
 mod flushing;
 mod guest_files;
 mod halting;
+mod learning;
 mod parking;
 mod passing_on;
 mod refreshing;
@@ -19,8 +20,8 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_chunks::Space;
 use roost_chunks::prefetch::WorkingSet;
+use roost_chunks::{KeptMap, Space};
 use roost_driver::{Guest, GuestError, Launch, Stream, Variables};
 use roost_init::protocol::{Call, FREEZES, Role};
 use roost_types::{Platform, ServiceCounts, Software};
@@ -30,6 +31,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 pub use self::device_state::{DeviceState, Hardware, ImageId, as_image};
 use self::halting::Halter;
 pub use self::halting::haltable_guests;
+use self::learning::Lesson;
 use self::parking::{Cache, Mailbox};
 pub use self::passing_on::{
     Inheritance, Inherited, end_kept_guests, keep_captured_guests, pass_on_kept_guests,
@@ -55,9 +57,12 @@ pub struct Vm {
     halter: Option<Arc<Halter>>,
     default_port: u16,
     memory: Space,
+    /// None from a trim to the next thaw.
+    kept_map: Mutex<Option<KeptMap>>,
     saved: DeviceState,
     /// The working set that was prefetched. It is empty for a guest that booted.
     working_set: WorkingSet,
+    lesson: Mutex<Option<Lesson>>,
     /// Where the guest waits, while it is paused after a capture.
     mailbox: Mutex<Option<Mailbox>>,
     cache: Mutex<Cache>,
@@ -83,6 +88,7 @@ impl Vm {
             catching_up: CatchingUp::default(),
             halter: None,
             default_port: 0,
+            kept_map: Mutex::new(Some(memory.keep_map())),
             memory,
             service: Declaration::new(saved.service.clone(), saved.hardware.service_counts),
             cache: Mutex::new(if saved.may_have_cached_files() {
@@ -92,6 +98,7 @@ impl Vm {
             }),
             saved,
             working_set: WorkingSet::default(),
+            lesson: Mutex::default(),
             mailbox: Mutex::default(),
             ledger: Arc::default(),
             frozen: Mutex::default(),
@@ -112,6 +119,7 @@ impl Vm {
         let (refresher, catching_up) = (self.refresher.clone(), self.catching_up.clone());
         self.halter = Some(Halter::new(&self.qemu, refresher, catching_up, launch.console));
         (self.default_port, self.memory) = (launch.settings.port, launch.memory);
+        self.keep_map();
         self.saved.image = None;
         self.report_crash();
         self
@@ -223,13 +231,7 @@ impl Vm {
             };
             self.qemu.files.forget_faults();
             let (used, recurring) = self.copy_pages(ledger, self.holds_no_pages(), save).await?;
-            let (mut set, surprises) =
-                self.working_set.learn_unstaged(&used, &self.saved.surprises);
-            set.trust(&recurring);
-            let (runs, history) = set.save();
-            self.memory.set_working_set(runs);
-            self.memory.set_likely(surprises.likely());
-            Ok((surprises, history))
+            Ok(self.learn(used, &recurring))
         };
         // QEMU writes nothing to the guest's memory as it saves the devices.
         let both = tokio::try_join!(self.qemu.save_devices(), saving_memory);
@@ -485,6 +487,7 @@ impl Guest for Vm {
 
     async fn resume(&self) -> Result<(), GuestError> {
         self.frozen.lock().take();
+        self.keep_map();
         self.qemu.network.reopen();
         drop(self.ledger.lock().await);
         if !self.is_alive() {

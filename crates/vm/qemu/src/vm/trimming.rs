@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roost_chunks::{Space, runs_of};
+use roost_chunks::{KeptMap, Space, runs_of};
 use roost_types::PAGE_BYTES;
 use serde_json::json;
 use tokio::runtime::Handle;
@@ -25,6 +25,8 @@ static TRIMS: Semaphore = Semaphore::const_new(MAX_TRIMS);
 pub struct Frozen {
     /// What it keeps, once any trim that has begun is done.
     pub bytes: u64,
+    /// How much of that is its page map, in the host's own memory.
+    map_bytes: u64,
     /// A trim that is worth making, and has not begun.
     trim: Option<Trim>,
     /// Cancelled when the guest is thawed, or ends.
@@ -34,7 +36,9 @@ pub struct Frozen {
 
 impl Frozen {
     pub fn spare_bytes(&self) -> u64 {
-        self.trim.as_ref().map_or(0, |trim| bytes(trim.freed_pages).min(self.bytes))
+        self.trim
+            .as_ref()
+            .map_or(0, |trim| (bytes(trim.freed_pages) + self.map_bytes).min(self.bytes))
     }
 }
 
@@ -43,6 +47,11 @@ fn bytes(pages: usize) -> u64 {
 }
 
 impl Vm {
+    /// Spares each fault and each commit the reading of the page map, until the guest ends or is trimmed.
+    pub(super) fn keep_map(&self) {
+        *self.kept_map.lock() = Some(self.memory.keep_map());
+    }
+
     /// Takes stock of a guest that has not run since its capture.
     pub(super) async fn take_stock(&self) -> io::Result<Frozen> {
         let (qemu, ledger) = (&self.qemu, self.ledger.lock().await);
@@ -53,8 +62,10 @@ impl Vm {
         }
         let cached = qemu.files.cached();
         let trim = ledger.plan_trim(&cached, self.holds_no_pages());
+        let map_bytes = self.kept_map.lock().as_ref().map_or(0, KeptMap::bytes);
         Ok(Frozen {
-            bytes: qemu.mapping.private_bytes()? + bytes(cached.len()),
+            bytes: qemu.mapping.private_bytes()? + bytes(cached.len()) + map_bytes,
+            map_bytes,
             trim: (trim.freed_pages >= MIN_TRIM_PAGES).then_some(trim),
             over: qemu.lifecycle.stop.child_token().drop_guard(),
             runtime: Handle::current(),
@@ -68,6 +79,7 @@ impl Vm {
         let Ok(ledger) = self.ledger.clone().try_lock_owned() else { return };
         frozen.bytes -= frozen.spare_bytes();
         let Some(trim) = frozen.trim.take() else { return };
+        self.kept_map.lock().take();
         let over = frozen.over.token().clone();
         let trimming = carry_out(self.qemu.clone(), self.memory.clone(), ledger, trim, over);
         frozen.runtime.spawn(async move {
