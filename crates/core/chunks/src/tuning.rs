@@ -105,11 +105,9 @@ pub const MARGIN_PAGES: u64 = 1;
 pub const MIN_DRIFTING_PAGES: u32 = 3;
 /// A trusted page is sampled, by being staged, at one wake in this many.
 pub const SAMPLE_PERIOD_WAKES: u64 = 4;
-/// Where nothing can be staged, a page that has faulted only once is sampled, by being left out, at
-/// one wake in this many. A page that has gone unused is kept for up to as long.
-pub const UNPROVEN_SAMPLE_PERIOD_WAKES: u64 = 16;
-/// The same for a page that has faulted twice. Each sample costs a fault through FUSE.
-pub const PROVEN_SAMPLE_PERIOD_WAKES: u64 = 4 * UNPROVEN_SAMPLE_PERIOD_WAKES;
+/// Where nothing can be staged, a new page is trusted after up to this many wakes that use it. A trusted page
+/// that has gone unused is kept for up to as long.
+pub const PROBATION_WAKES: u64 = 16;
 /// There, a page joins the set if it faults twice within this many wakes.
 pub const CANDIDATE_WAKES: usize = 4;
 /// A wake that uses less than one in this many of the staged pages says little about them.

@@ -142,16 +142,14 @@ fn wake_unstaged(guest: &mut Unstaged, reads: &BTreeSet<u64>) -> (usize, usize, 
     let Unstaged { set, surprises } = guest;
     let installed: BTreeSet<u64> = set.plan_unstaged().iter().flat_map(PageRun::pages).collect();
     let fetched = set.plan().map(|(page, _)| page).collect();
-    let around = |page: &u64| installed.range(page / 16 * 16..page / 16 * 16 + 16);
-    let seen = reads.iter().flat_map(around).chain(reads).copied().collect();
-    (*set, *surprises) = set.learn_unstaged(&seen, surprises);
+    (*set, *surprises) = set.learn_unstaged(&reads.iter().copied().collect(), surprises);
     let (runs, history) = set.save();
     *set = WorkingSet::load(&runs, &history, 1 << 20);
     (installed.len(), (reads - &installed).len(), (reads - &fetched).len())
 }
 
 #[test]
-fn neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are_kept() {
+fn pages_that_are_no_longer_used_are_dropped_and_those_that_are_seldom_used_are_kept() {
     let (mut guest, all) = (Unstaged::default(), (0..8000).collect());
     let often: BTreeSet<u64> = (0..8000).step_by(10).collect();
     let seldom = &often | &(9000..9100).collect();
@@ -160,10 +158,17 @@ fn neighbours_that_only_seem_used_are_dropped_and_pages_that_are_seldom_used_are
         .map(|n| wake_unstaged(&mut guest, if n % 4 == 0 { &seldom } else { &often }))
         .collect();
     for &(installed, faults, _) in &wakes[20..] {
-        assert!(installed <= 900 && faults <= 200, "{installed}, {faults}");
+        assert!(installed <= 900 && faults <= 100, "{installed}, {faults}");
     }
     assert!(guest.set.plan().count() <= 900);
     assert!(wakes[20..].iter().map(|wake| wake.2).sum::<usize>() <= 35 * 100 / 4);
+}
+
+#[test]
+fn a_guest_that_uses_the_same_pages_at_every_wake_faults_on_none() {
+    let (mut guest, often) = (Unstaged::default(), BTreeSet::from_iter((0..8000).step_by(4)));
+    wake_unstaged(&mut guest, &often);
+    (0..70).for_each(|_| assert_eq!(wake_unstaged(&mut guest, &often), (2000, 0, 0)));
 }
 
 #[test]
@@ -180,7 +185,7 @@ fn pages_that_are_used_once_never_join_a_settled_set_and_foretell_misses() {
     let (mut guest, mut often) = (Unstaged::default(), BTreeSet::from_iter((0..8000).step_by(4)));
     wake_unstaged(&mut guest, &often);
     for wake in 0..20 {
-        // Some lie between pages of the set, where they would seem used at every later wake.
+        // Some lie between pages of the set.
         let once = (0..50).flat_map(|it| [4 * (50 * wake + it) + 1, 10_000 + 1000 * it + wake]);
         wake_unstaged(&mut guest, &(&often | &once.collect()));
         assert!(guest.set.plan().map(|(page, _)| page).eq(often.iter().copied()));

@@ -1,13 +1,11 @@
 //! The working set of a guest for which nothing can be staged, as for Linux under QEMU.
 //!
-//! There the kernel maps a page's installed neighbours along with it, so they all seem used. Only a
-//! page that is left out gives a true sign, at the price of a slow fault. So a page is hard to get
-//! rid of once it is in the set, and has to earn its place: it is a *candidate* until it faults a
-//! second time. That keeps out the objects of a heap that requests use at random, each of which
-//! would cost a cold wake a read.
+//! There the kernel maps an installed page at its first use, and no other along with it, since writes
+//! are tracked. So the page tables show just what was used, and no page need be sampled.
 //!
-//! A page of the set that is left out to be sampled is still fetched with the rest, so sampling
-//! costs no trip to the bucket.
+//! A page has to earn its place: it is a *candidate* until it faults a second time. That keeps out the
+//! objects of a heap that requests use at random, each of which would cost a cold wake a read. A page
+//! that has gone unused is no longer installed, but for a while it is still fetched with the rest.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +13,7 @@ use super::{Confidence, WorkingSet, add_new};
 use crate::prefetch::Forecast;
 use crate::tuning::{
     CANDIDATE_WAKES, CLUMP_PAGES, HARMLESS_CLUMPS, LIKELY_CLUMP_RATIO, MAX_LIKELY_CLUMPS,
-    MAX_WORKING_SET_PAGES, NEAR_PAGES, PROVEN_SAMPLE_PERIOD_WAKES, REMEMBERED_PAGES,
-    REMEMBERED_WAKES, UNPROVEN_SAMPLE_PERIOD_WAKES,
+    MAX_WORKING_SET_PAGES, NEAR_PAGES, PROBATION_WAKES, REMEMBERED_PAGES, REMEMBERED_WAKES,
 };
 use crate::{PageRun, PageSet, runs_of};
 
@@ -84,19 +81,21 @@ impl Surprises {
 impl WorkingSet {
     /// The pages to install in a guest for which nothing can be staged.
     pub fn plan_unstaged(&self) -> Vec<PageRun> {
-        let installed = self.pages.iter().filter(|&&(page, level)| !self.is_left_out(page, level));
-        runs_of(installed.map(|(page, _)| *page))
+        let was_used = |level| matches!(level, Confidence::New | Confidence::Trusted);
+        runs_of(self.pages.iter().filter(|(_, level)| was_used(*level)).map(|(page, _)| *page))
     }
 
-    /// Such a guest's set for the next wake, given the pages that seemed to be `used` at this one.
+    /// Such a guest's set for the next wake, given the pages that were `used` at this one.
     pub fn learn_unstaged(&self, used: &PageSet, surprises: &Surprises) -> (Self, Surprises) {
         let mut pages = self.survivors(|page, level| match level {
             Confidence::Guess => None,
-            _ if used.contains(page) && self.is_left_out(page, level) => Some(Confidence::Trusted),
-            _ if used.contains(page) => Some(level),
+            Confidence::New if used.contains(page) && !self.is_due(page, PROBATION_WAKES, 0) => {
+                Some(level)
+            }
+            _ if used.contains(page) => Some(Confidence::Trusted),
             Confidence::New => None,
             // A kernel's timers use some pages only now and then, so these go one by one.
-            _ if self.is_due(page, UNPROVEN_SAMPLE_PERIOD_WAKES, 1) => None,
+            _ if self.is_due(page, PROBATION_WAKES, 1) => None,
             _ => Some(Confidence::Doubted),
         });
         let unforeseen = used.without(&self.pages.iter().map(|(page, _)| *page).collect());
@@ -128,13 +127,5 @@ impl WorkingSet {
         let room = MAX_WORKING_SET_PAGES - self.pages.len();
         self.pages.extend(new.iter().take(room).map(|page| (page, Confidence::Trusted)));
         self.pages.sort_by_key(|(page, _)| *page);
-    }
-
-    fn is_left_out(&self, page: u64, level: Confidence) -> bool {
-        match level {
-            Confidence::Guess | Confidence::Doubted => true,
-            Confidence::New => self.is_due(page, UNPROVEN_SAMPLE_PERIOD_WAKES, 0),
-            Confidence::Trusted => self.is_due(page, PROVEN_SAMPLE_PERIOD_WAKES, 0),
-        }
     }
 }
