@@ -64,33 +64,57 @@ pub struct Object {
 /// The bytes of a read, as far as they have arrived.
 #[derive(Debug, Default)]
 pub struct PartialBody {
-    pieces: Mutex<Vec<Bytes>>,
+    arrived: Mutex<Arrived>,
     more: Notify,
+}
+
+/// Pieces are joined as they come, while they are in the core's cache. Their connection can then use its
+/// buffer again, where it would otherwise take new memory for each.
+#[derive(Debug, Default)]
+struct Arrived {
+    /// This stays as it came until there is a second.
+    first: Option<Bytes>,
+    joined: Vec<u8>,
+    expected_bytes: usize,
 }
 
 impl PartialBody {
     /// Adds the next piece.
     pub fn push(&self, piece: Bytes) {
-        self.pieces.lock().push(piece);
+        match &mut *self.arrived.lock() {
+            Arrived { first: first @ None, .. } => *first = Some(piece),
+            Arrived { first: Some(first), joined, expected_bytes } => {
+                // A range may reach far past the end of its object.
+                let _ = joined.try_reserve_exact(std::mem::take(expected_bytes));
+                joined.extend_from_slice(&std::mem::take(first));
+                joined.extend_from_slice(&piece);
+            }
+        }
         self.more.notify_waiters();
     }
 
     /// How many bytes have arrived.
     pub fn bytes(&self) -> u64 {
-        self.pieces.lock().iter().map(|piece| piece.len() as u64).sum()
+        let arrived = self.arrived.lock();
+        (arrived.first.as_ref().map_or(0, Bytes::len) + arrived.joined.len()) as u64
     }
 
     /// Completes once the first bytes have arrived.
     pub async fn begun(&self) {
         let more = self.more.notified();
-        if self.pieces.lock().is_empty() {
+        if self.arrived.lock().first.is_none() {
             more.await;
         }
     }
 
+    pub(crate) fn expect(&self, bytes: u64) {
+        self.arrived.lock().expected_bytes = bytes as usize;
+    }
+
     pub(crate) fn take(&self) -> Bytes {
-        let pieces = std::mem::take(&mut *self.pieces.lock());
-        if let [whole] = &pieces[..] { whole.clone() } else { pieces.concat().into() }
+        let Arrived { first, mut joined, .. } = std::mem::take(&mut *self.arrived.lock());
+        joined.shrink_to_fit();
+        if joined.is_empty() { first.unwrap_or_default() } else { joined.into() }
     }
 }
 
@@ -222,5 +246,23 @@ pub trait Backend: Send + Sync + 'static {
     /// The store's own date on its latest answer, in whole seconds, if it gives one.
     fn last_date_unix_ms(&self) -> Option<u64> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_are_joined_in_order_however_many_bytes_were_expected() {
+        for pieces in [&[][..], &["ab"], &["", "ab"], &["ab", ""], &["ab", "c", "", "de"]] {
+            for expected_bytes in [0, 3, 1 << 20, u64::MAX] {
+                let body = PartialBody::default();
+                body.expect(expected_bytes);
+                pieces.iter().for_each(|&piece: &&'static str| body.push(piece.into()));
+                assert_eq!(body.bytes(), pieces.concat().len() as u64);
+                assert_eq!((body.take(), body.bytes()), (pieces.concat().into(), 0));
+            }
+        }
     }
 }

@@ -191,6 +191,7 @@ impl Bucket {
         class: Class,
     ) -> Result<Bytes, StoreError> {
         let size_bytes = range.end.saturating_sub(range.start);
+        received.expect(size_bytes);
         let call =
             Call { received: Some(received), ..Call::new(Operation::Get, key, class, size_bytes) };
         let rest = || match range.start + received.bytes()..range.end {
