@@ -44,8 +44,8 @@ use tokio::io::unix::AsyncFd;
 
 pub use self::files::batches::replace_with_link;
 pub use self::files::staging::Staged;
+pub use crate::tuning::{KEEPALIVE_S, MAX_OUTPUT_BYTES, MAX_RUNNING, RETURN_TIMEOUT};
 use crate::tuning::{MAX_FILE_THREADS, SPOOL_THREADS};
-pub use crate::tuning::{MAX_RUNNING, RETURN_TIMEOUT};
 
 /// Becomes the agent, on the listening socket that is this process's standard input.
 pub fn run() -> std::io::Result<std::convert::Infallible> {

@@ -30,6 +30,15 @@ pub struct Refusal {
     pub message: String,
 }
 
+impl Refusal {
+    /// Whether the request has had no effect, and may be served later.
+    pub(crate) fn may_pass(&self) -> bool {
+        [Code::Unavailable, Code::Overloaded, Code::FleetFull]
+            .iter()
+            .any(|it| it.as_str() == self.code)
+    }
+}
+
 /// The context of the error of a request that may have had effect.
 #[derive(Debug)]
 pub struct InDoubt;

@@ -20,8 +20,9 @@ use crate::intake::{Events, parse};
 
 /// How long a command may take that stands in for a call which an older agent lacks.
 pub const SCRIPT_TIMEOUT: Duration = Duration::from_secs(30);
-/// For how long the kill of a cancelled command is repeated. That is the longest timeout of MCP's `run`.
-const KILL_AFTER_CANCEL_FOR: Duration = Duration::from_secs(3600);
+/// The longest outage that a reader waits out, and the kill of a cancelled command. That is the longest timeout
+/// of MCP's `run`.
+pub const LONGEST_OUTAGE: Duration = Duration::from_secs(3600);
 
 /// One command, as one of its readers knows it.
 #[derive(Clone)]
@@ -83,7 +84,7 @@ impl Command {
 
     /// Reads its output from `offset`, or else from the oldest that is kept.
     pub async fn attach(self, offset: u64) -> anyhow::Result<Follower> {
-        let attach = Attach { may_skip: true, ..self.attach_at(offset, None) };
+        let attach = Attach { may_skip: true, ..self.attach_at(offset) };
         let mut events = self.stream("Connect", envelope(&attach)).await?;
         let first = events.next().await.map_err(|fault| match fault.code {
             Code::DataLoss => {
@@ -95,18 +96,13 @@ impl Command {
         Ok(Follower::new(self, beginning, events, None))
     }
 
-    /// Attaches after a break. The agent refuses this if the machine has gone back, and has written other
-    /// output since.
-    pub(crate) async fn attach_again(
-        &self,
-        offset: u64,
-        checksum: Option<u32>,
-    ) -> anyhow::Result<Events> {
+    /// Attaches after a break, unless that would undo a suspend.
+    pub(crate) async fn attach_again(&self, attach: &Attach) -> anyhow::Result<Events> {
         let path = format!("/v1/machines/{}", self.agent.machine);
         let status = self.agent.client.call(Method::GET, &path, None).await?;
         let is_suspended = status.headers().get("roost-suspended").is_some_and(|it| it == "true");
         ensure!(!is_suspended, "the machine was suspended, and it will go on when that wakes");
-        let attach = envelope(&self.attach_at(offset, checksum));
+        let attach = envelope(attach);
         self.agent.repeat(|| self.stream("Connect", attach.clone())).await
     }
 
@@ -138,7 +134,7 @@ impl Command {
     pub(crate) async fn kill(&self) -> anyhow::Result<()> {
         let mut patient = self.clone();
         if self.cancel.is_cancelled() {
-            patient.agent.client.retry_timeout = KILL_AFTER_CANCEL_FOR;
+            patient.agent.client.retry_timeout = LONGEST_OUTAGE;
         }
         unless_moot(patient.kill_known().await)
     }
@@ -200,8 +196,8 @@ impl Command {
         }
     }
 
-    fn attach_at(&self, offset: u64, checksum: Option<u32>) -> Attach {
-        Attach { checksum, ..Attach::at(self.which.clone(), offset, Some(self.reader)) }
+    pub(crate) fn attach_at(&self, offset: u64) -> Attach {
+        Attach::at(self.which.clone(), offset, Some(self.reader))
     }
 
     async fn stream(&self, call: &str, message: Bytes) -> anyhow::Result<Events> {

@@ -7,7 +7,7 @@
 //! | `intake` | reads what an agent sends, within bounds and within its reader's room |
 //! | `agent` | makes one call on a machine's agent |
 //! | `command` | starts a command, attaches to one, and kills one |
-//! | `follower` | reads a command's output to its end, across moves, and keeps its timeout |
+//! | `follower` | reads a command's output to its end, across moves and outages |
 //! | `files` | reads, writes, lists and removes |
 //! | `excerpt` | keeps the beginning and the end of a long output |
 //!
@@ -26,5 +26,5 @@ pub use self::agent::{Agent, code_of};
 pub use self::client::{Client, InDoubt, Refusal, Transport, Unreached, is_in_doubt, success};
 pub use self::command::Command;
 pub use self::excerpt::Excerpt;
-pub use self::follower::{Beginning, Ending, Follower, Told};
+pub use self::follower::{Acknowledger, Beginning, Ending, Follower, Told};
 pub use self::intake::{Room, charged_to, whole};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_driver::Guest;
-use roost_fence::lease::Lease;
-use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE};
+use roost_fence::lease::{Lease, Renewals};
+use roost_types::tuning::{ACCESS_RECHECK_INTERVAL, REQUEST_DEADLINE, RETRY_INTERVAL};
 use roost_types::{Code, Epoch, HostName, Instant, Profile, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -513,6 +513,25 @@ impl Permit {
     /// Whether the guest's writes to its volume are stuck, because the bucket does not take them.
     pub fn is_volume_stalled(&self) -> bool {
         self.gate.spaces.is_volume_stalled()
+    }
+
+    /// If the bucket is away, or answers are held for it: a wait until that is over, or the guest is.
+    pub fn rest_of_outage(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let is_well = |RequestGate { ownership, spaces, .. }: &RequestGate, claim: &Claim| {
+            ownership.is_clear(claim, &spaces.disk) && claim.lease.renewals() != Renewals::Late
+        };
+        let (gate, claim) =
+            (!is_well(&self.gate, &self.claim)).then(|| (self.gate.clone(), self.claim.clone()))?;
+        Some(async move {
+            while !is_well(&gate, &claim) {
+                tokio::select! {
+                    biased;
+                    () = gate.closed.cancelled() => return,
+                    () = claim.lease.over() => return,
+                    () = gate.ownership.env.sleep(RETRY_INTERVAL) => {}
+                }
+            }
+        })
     }
 
     /// Whether bytes that the guest has *already* produced may leave the host now.

@@ -1,4 +1,4 @@
-//! What a command knows of each `roost exec` that is attached to it, or was.
+//! What a command knows of each client that acknowledges its output, and is attached to it or was.
 //!
 //! Output is kept from the least offset that any of them has acknowledged. Input is a pipe with
 //! several writers, which ends when the last of them has ended its own or is no longer waited for. But
@@ -60,7 +60,7 @@ struct Client {
     is_starter: bool,
     /// A stream that has broken may outlast the next one's start.
     streams: usize,
-    /// When its last stream ended.
+    /// When its last stream ended, or it has since acknowledged output that was still on its way.
     left_at: Instant,
     /// Whether it has said that it is going, or has been replaced.
     is_done: bool,
@@ -136,7 +136,9 @@ impl Clients {
         {
             client.input = Giving::Nothing;
         }
-        if client.streams == 0 {
+        // A host may attach for a client that has less, so only an acknowledgement frees what is kept for that.
+        // But older clients count as one, and this may be another.
+        if client.streams == 0 && !(matches!(name, Name::Own(_)) && client.is_waited_for()) {
             client.acknowledged = offset;
         }
         client.acknowledged = client.acknowledged.min(offset);
@@ -156,7 +158,8 @@ impl Clients {
         client.is_done |= is_leaving && client.streams == 0;
         let absent = self.records.iter().filter(|(_, client)| client.streams == 0);
         if absent.clone().count() > MAX_ABSENT_CLIENTS
-            && let Some((&name, _)) = absent.min_by_key(|(_, it)| (it.is_starter, it.left_at))
+            && let Some((&name, _)) =
+                absent.min_by_key(|(_, it)| (it.is_waited_for(), it.is_starter, it.left_at))
         {
             self.records.remove(&name);
         }
@@ -164,6 +167,9 @@ impl Clients {
 
     pub fn acknowledge(&mut self, name: Name, offset: u64, is_leaving: bool) {
         if let Some(client) = self.records.get_mut(&name) {
+            if offset > client.acknowledged && client.is_waited_for() {
+                client.left_at = Instant::now();
+            }
             client.acknowledged = client.acknowledged.max(offset);
             if is_leaving {
                 client.is_done = name != Name::ByPid || client.streams == 0;

@@ -46,7 +46,7 @@ pub use self::spawn::{Pipe, Pipes, spawn_as};
 use crate::connection::Connection;
 use crate::guessing::Heard;
 use crate::protocol::process::{
-    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Killed, List, Listed, Place,
+    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Killed, List, Listed, POLLER, Place,
     Reading, Resize, Select, SendSignal, Signal, Start, State, Which,
 };
 use crate::protocol::{Code, Empty, RpcError};
@@ -247,14 +247,17 @@ impl Commands {
         command.input.check(input)?;
         let oldest = if attach.may_skip { command.output_log.kept().start } else { 0 };
         let from = offset.map(|it| it.max(oldest));
-        let mut reader = command.output_log.read(from, reading, connection)?;
+        let is_poll = attach.client == Some(POLLER);
+        let mut reader = match is_poll {
+            true => command.output_log.peek(from, connection)?,
+            false => command.output_log.read(from, reading, connection)?,
+        };
         let checksum = reader.checksum().await?;
         if attach.checksum.is_some_and(|expected| expected != checksum) {
             let why = "the machine has gone back to saved state, and the output differs this time";
             return Err(Code::DataLoss.because(why));
         }
-        if reading == Reading::Acknowledged {
-            // Only a client that has been attached already says where its input is.
+        if reading == Reading::Acknowledged && !is_poll {
             let is_successor = offset.is_some() && input.is_none();
             let named = attach.replaces.map(|it| Predecessor::Named(Name::Own(it)));
             reader.serve(Arrival {
@@ -271,7 +274,9 @@ impl Commands {
         let Acknowledge { process, offset, is_leaving, are_broken, client } = message;
         let command = self.find(&process, |_| true)?;
         command.broken.iter().zip(are_broken).filter(|it| it.1).for_each(|it| it.0.cancel());
-        command.output_log.acknowledge(Name::of(client, &process), offset, is_leaving);
+        if client != Some(POLLER) {
+            command.output_log.acknowledge(Name::of(client, &process), offset, is_leaving);
+        }
         Ok(Empty {})
     }
 

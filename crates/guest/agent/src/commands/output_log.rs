@@ -198,6 +198,21 @@ impl OutputLog {
         reading: Reading,
         connection: &Connection,
     ) -> Result<Reader, RpcError> {
+        let reader = self.open(offset, connection)?;
+        let Reader { number, ref reset, offset, .. } = reader;
+        self.change(|state| state.guess.note_reader(number, reading, reset.clone(), offset));
+        Ok(reader)
+    }
+
+    /// The same for a poll, which shows nothing of what any client has. But it may hear a command's end.
+    pub fn peek(&self, offset: Option<u64>, connection: &Connection) -> Result<Reader, RpcError> {
+        match self.ended_at() {
+            Some(_) => self.read(offset, Reading::Acknowledged, connection),
+            None => self.open(offset, connection),
+        }
+    }
+
+    fn open(&self, offset: Option<u64>, connection: &Connection) -> Result<Reader, RpcError> {
         self.change(|state| {
             let received = state.guess.received();
             let wanted = offset.unwrap_or(received);
@@ -213,7 +228,6 @@ impl OutputLog {
             state.next_reader += 1;
             let (number, reset) = (state.next_reader, connection.reports.reset.clone());
             state.readers.insert(number, offset);
-            state.guess.note_reader(number, reading, reset.clone(), offset);
             Ok(Reader {
                 output_log: self.clone(),
                 number,

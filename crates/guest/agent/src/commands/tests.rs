@@ -444,13 +444,76 @@ async fn a_command_forgets_the_clients_that_have_been_away_longest_but_not_its_s
     for (first, is_kept) in [(STARTER, true), (VIEWER, false)] {
         let shared = Shared::new(true);
         drop(shared.attach(first));
-        for client in OTHER..OTHER + MAX_ABSENT_CLIENTS as u64 {
+        let others = OTHER..OTHER + MAX_ABSENT_CLIENTS as u64;
+        for client in others.clone() {
             tokio::time::sleep(SHORT_PAUSE).await;
             drop(shared.attach(client));
-            shared.acknowledge(client, 0, true);
         }
+        others.for_each(|client| shared.acknowledge(client, 0, true));
         assert_eq!(shared.flood(), !is_kept);
     }
+}
+
+/// L3284.
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_is_away_is_not_forgotten_for_those_that_have_left() {
+    let shared = Shared::new(true);
+    drop(shared.attach(VIEWER));
+    for client in OTHER..OTHER + 2 * MAX_ABSENT_CLIENTS as u64 {
+        tokio::time::sleep(SHORT_PAUSE).await;
+        drop(shared.attach(client));
+        shared.acknowledge(client, 0, true);
+    }
+    assert!(!shared.flood());
+}
+
+/// L3283.
+#[tokio::test(start_paused = true)]
+async fn no_reader_of_the_api_takes_the_starters_place() {
+    let shared = Shared::new(true);
+    drop(shared.attach(STARTER));
+    drop(shared.attach_with(VIEWER, json!(Attach::at(which(VIEWER), 0, Some(VIEWER)))).unwrap());
+    shared.acknowledge(VIEWER, 0, true);
+    assert!(!shared.flood());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_is_not_waited_for_and_says_nothing_of_what_has_arrived() {
+    let shared = Shared::new(true);
+    let log = &shared.command.output_log;
+    log.write(Channel::Stdout, b"unread".into()).await;
+    let poll = || drop(shared.attach_with(POLLER, json!({"offset": 6})).unwrap());
+    poll();
+    shared.acknowledge(POLLER, 6, true);
+    assert_eq!(log.read(None, Reading::Silent, &Connection::default()).unwrap().offset, 0);
+    poll();
+    assert!(shared.flood());
+}
+
+/// L3280.
+#[tokio::test(start_paused = true)]
+async fn an_attach_frees_nothing_that_its_reader_has_yet_to_acknowledge() {
+    let shared = Shared::new(true);
+    drop(shared.attach(VIEWER));
+    assert!(!shared.flood());
+    drop(shared.attach_with(VIEWER, json!({"offset": MAX_OUTPUT_BYTES})).unwrap());
+    assert!(!shared.flood());
+    drop(shared.come_back(VIEWER).unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_stream_has_broken_is_waited_for_while_it_acknowledges_what_was_on_its_way()
+{
+    let shared = Shared::new(true);
+    drop(shared.attach(VIEWER));
+    assert!(!shared.flood());
+    for offset in 1..=3 {
+        tokio::time::sleep(RETURN_TIMEOUT * 2 / 3).await;
+        shared.acknowledge(VIEWER, offset, false);
+    }
+    assert!(!shared.flood());
+    tokio::time::sleep(RETURN_TIMEOUT).await;
+    assert!(shared.flood());
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,6 +20,10 @@ pub const ACKNOWLEDGE_BYTES: usize = 256 << 10;
 /// How many of the latest idempotency keys an agent remembers at least.
 pub const REMEMBERED_KEYS: usize = 25_000;
 
+/// The client that every poll of a command's output names. The command does not wait for it. An older agent
+/// takes it for one reader, so no number of polls makes that forget another.
+pub const POLLER: u64 = u64::from_be_bytes(*b"any poll");
+
 /// The checksum of a command's output up to the end of `bytes`, given that of all before them.
 pub fn extend_checksum(before: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(before);
@@ -151,7 +155,8 @@ pub struct Attach {
     pub offset: Option<u64>,
     /// Roost's own: their checksum. A machine that went back may have written others instead.
     pub checksum: Option<u32>,
-    /// Roost's own: how much of the client's input the command had taken.
+    /// Roost's own: how much of the client's input the command had taken. A client that gives an `offset`
+    /// without this asks to take the place of the one that started the command, as `roost exec --offset` does.
     pub input: Option<Place>,
     /// Roost's own: how the client takes the output.
     #[serde(default)]
@@ -169,13 +174,13 @@ pub struct Attach {
 }
 
 impl Attach {
-    /// For a `client` that acknowledges, has `offset` bytes, and gives no input.
+    /// For a `client` that acknowledges, has `offset` bytes, gives no input, and takes no other's place.
     pub fn at(process: Which, offset: u64, client: Option<u64>) -> Self {
         Self {
             process,
             offset: Some(offset),
             checksum: None,
-            input: None,
+            input: Some(Place { client: client.unwrap_or_default(), offset: 0 }),
             reading: Reading::Acknowledged,
             client,
             has_input: false,

@@ -282,6 +282,11 @@ pub fn is_input(request: &RequestHead) -> bool {
     ["SendInput", "StreamInput", "CloseStdin"].iter().any(|name| call.starts_with(name.as_bytes()))
 }
 
+/// Whether a call on an agent is one by which a client keeps up with a command that has begun.
+pub fn is_readers(request: &RequestHead) -> bool {
+    matches!(path_of(request), "/process.Process/Connect" | "/process.Process/Acknowledge")
+}
+
 /// Whether a call on an agent is an upload of files.
 pub fn is_upload(request: &RequestHead) -> bool {
     ["POST /files?", "POST /files "].iter().any(|start| request.bytes.starts_with(start.as_bytes()))
@@ -310,6 +315,10 @@ pub async fn with_environment(
         ("E2B_SANDBOX_ID", request.machine.as_str()),
         ("E2B_TEMPLATE_ID", image.as_ref().map_or("", Name::as_str)),
     ]);
+    // At the first level Debian's `.bash_logout` clears the console. That fails, and replaces a script's exit code.
+    if path_of(request).starts_with("/process.Process/") {
+        environment.insert("SHLVL", "1");
+    }
     environment.extend(permit.guest().prepare_for_command().await.iter().copied());
     environment.extend(own.iter().map(|(name, value)| (&**name, &**value)));
     let json = serde_json::to_vec(&environment).expect("it is plain data");

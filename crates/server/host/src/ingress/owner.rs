@@ -309,8 +309,14 @@ struct ResponseStream {
 
 impl Drop for ResponseStream {
     fn drop(&mut self) {
-        if let Some((delivery, connection)) = self.delivery.as_ref().zip(self.connection.as_mut()) {
-            delivery.abandon(connection);
+        let Some((delivery, mut connection)) = self.delivery.as_ref().zip(self.connection.take())
+        else {
+            return;
+        };
+        delivery.abandon(&mut connection);
+        // A command's wait for its reader begins when this closes, and in an outage no reader can come back.
+        if let Some(outage) = self.permit.rest_of_outage() {
+            self.env.spawn(outage.map(move |()| drop(connection)));
         }
     }
 }

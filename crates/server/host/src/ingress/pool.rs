@@ -17,6 +17,8 @@ pub struct GuestPool {
     agent_input: Lane,
     /// An upload waits for as long as its client likes.
     agent_uploads: Lane,
+    /// A command waits only briefly for its reader to come back, so that must not queue behind new commands.
+    agent_readers: Lane,
     with_token: Lane,
     without_token: Lane,
 }
@@ -73,6 +75,7 @@ impl GuestPool {
             (_, Standing::Stranger) => &self.without_token,
             (agent::PORT, _) if agent::is_input(request) => &self.agent_input,
             (agent::PORT, _) if agent::is_upload(request) => &self.agent_uploads,
+            (agent::PORT, _) if agent::is_readers(request) => &self.agent_readers,
             (agent::PORT, _) => &self.agent,
             _ => &self.with_token,
         }
@@ -87,6 +90,7 @@ impl Default for GuestPool {
             agent: lane(MAX_GUEST_CONCURRENCY),
             agent_input: lane(MAX_INPUT_CONCURRENCY),
             agent_uploads: lane(MAX_GUEST_CONCURRENCY),
+            agent_readers: lane(MAX_GUEST_CONCURRENCY),
             with_token: lane(MAX_GUEST_CONCURRENCY),
             without_token: lane(MAX_GUEST_CONCURRENCY),
         }
@@ -149,5 +153,9 @@ mod tests {
             assert!(enter(&format!("POST /process.Process/{call}")));
         }
         assert!(enter("GET /files?path=a"));
+        while enter("POST /process.Process/Start") {}
+        assert!(
+            enter("POST /process.Process/Connect") && enter("POST /process.Process/Acknowledge")
+        );
     }
 }

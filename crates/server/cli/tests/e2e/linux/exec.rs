@@ -7,7 +7,7 @@ use futures::future::join_all;
 use super::*;
 use crate::harness::processes::fails;
 
-async fn with_vole(hosts: usize) -> (Lab, Client) {
+pub async fn with_vole(hosts: usize) -> (Lab, Client) {
     let lab = Lab::with_linux(hosts).await;
     lab.create_linux("vole", "").await;
     lab.sh("vole", "true").await;
@@ -15,7 +15,7 @@ async fn with_vole(hosts: usize) -> (Lab, Client) {
     (lab, entry.with_timeout(Duration::from_secs(300)))
 }
 
-fn exec(command: Value) -> Request {
+pub fn exec(command: Value) -> Request {
     post("/v1/machines/vole/exec").json(&command)
 }
 
@@ -27,11 +27,11 @@ fn file(method: Method, query: &str) -> Request {
     Request::api(method, format!("/v1/machines/vole/files?path={query}"))
 }
 
-fn process(method: Method, pid: &Value, rest: &str) -> Request {
+pub fn process(method: Method, pid: &Value, rest: &str) -> Request {
     Request::api(method, format!("/v1/machines/vole/processes/{pid}{rest}"))
 }
 
-async fn json_of(client: &Client, request: Request) -> Value {
+pub async fn json_of(client: &Client, request: Request) -> Value {
     client.call_json(&request).await.unwrap()
 }
 
@@ -47,12 +47,12 @@ async fn events_of(client: &Client, request: Request) -> Vec<Value> {
     lines.filter_map(|it| it.strip_prefix("data: ")).map(|it| it.parse().unwrap()).collect()
 }
 
-fn stdout_in(events: &[Value]) -> String {
+pub fn stdout_in(events: &[Value]) -> String {
     let pieces = events.iter().filter(|it| it["type"] == "stdout");
     pieces.map(|it| it["data"].as_str().unwrap()).collect()
 }
 
-fn numbers(count: u32) -> String {
+pub fn numbers(count: u32) -> String {
     (1..=count).map(|it| format!("{it}\n")).collect()
 }
 
@@ -120,6 +120,18 @@ async fn a_command_gets_its_settings_and_gives_its_output_and_its_end() {
     let ran = json_of(&client, exec(family)).await;
     assert_eq!((&ran["timed_out"], &ran["exit_code"]), (&json!(true), &json!(137)));
     assert_eq!(lab.sh("vole", "pgrep -cfx 'sleep 7000'; true").await, "0");
+}
+
+/// W3288.
+#[tokio::test]
+async fn a_scripts_exit_code_is_its_own_in_an_account_that_has_debians_logout_file() {
+    let (_lab, client) = with_vole(1).await;
+    let add = "useradd --create-home ada && grep -q clear_console ~ada/.bash_logout";
+    stdout_of(&client, exec(json!({"script": add, "user": "root"}))).await;
+    for code in [0, 3] {
+        let script = json!({"script": format!("set -e; exit {code}"), "user": "ada"});
+        assert_eq!(json_of(&client, exec(script)).await["exit_code"], code);
+    }
 }
 
 #[tokio::test]

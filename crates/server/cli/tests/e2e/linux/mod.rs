@@ -31,6 +31,7 @@ mod limits;
 mod long_polls;
 mod operating;
 mod projects;
+mod readers;
 mod reboot;
 mod recipes;
 mod restores;

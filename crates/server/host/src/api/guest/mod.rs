@@ -4,6 +4,7 @@
 //! itself with the caller's token, so they are routed, limited and checked like any other client's. No host
 //! remembers anything of a command: its output, its timeout and its idempotency key are in the guest.
 
+mod backlog;
 pub mod exec;
 pub mod files;
 mod output;

@@ -5,13 +5,14 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use base64::Engine;
 use futures::{StreamExt, stream};
 use roost_agent::protocol::BASE64;
-use roost_agent_client::{Command, Follower, Told};
+use roost_agent_client::{Acknowledger, Command, Follower, Told};
 use roost_types::tuning::PROMISED_WAIT;
 use roost_types::{Code, Error};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::GuestCall;
+use super::backlog::Backlog;
 use crate::api::extract::Reply;
 
 /// The most that an answer in JSON has of each of a command's two outputs.
@@ -116,14 +117,20 @@ impl GuestCall {
         reader: &Reader,
     ) -> Reply<Follower> {
         let mut follower = self.attend(beginning).await?;
-        follower.acknowledges = !self.wants_events || reader.reader.is_none();
-        follower.command.agent.client.retry_timeout = roost_agent::RETURN_TIMEOUT;
+        follower.acknowledger = match (self.wants_events, reader.reader) {
+            (false, _) => Acknowledger::Follower,
+            (true, None) => Acknowledger::Caller,
+            (true, Some(_)) => Acknowledger::Client,
+        };
+        follower.command.agent.client.retry_timeout = PROMISED_WAIT;
         Ok(follower)
     }
 
     pub fn stream(&self, follower: Follower, encoding: Encoding) -> Response {
         let first = CommandEvent::Start { pid: follower.beginning.pid, offset: follower.offset };
-        let events = Events { follower, encoding, unfinished: Default::default() };
+        let visit = self.visit.clone();
+        let backlog = Backlog::new(follower, move |bytes| visit.room_for(bytes).ok());
+        let events = Events { backlog, encoding, unfinished: Default::default() };
         let rest = stream::unfold(Some(events), async |events| Some(events?.next().await));
         let all = stream::iter([first]).chain(rest.flat_map(stream::iter));
         let all = all.map(|event| Event::default().event(event.name()).json_data(event));
@@ -134,7 +141,7 @@ impl GuestCall {
 }
 
 struct Events {
-    follower: Follower,
+    backlog: Backlog,
     encoding: Encoding,
     /// The beginning of a character, for each of the two outputs.
     unfinished: [Vec<u8>; 2],
@@ -143,8 +150,8 @@ struct Events {
 impl Events {
     /// The next few, and itself unless they are the last.
     async fn next(mut self) -> (Vec<CommandEvent>, Option<Self>) {
-        let told = self.follower.next().await;
-        let offset = self.follower.offset;
+        let told = self.backlog.next().await;
+        let offset = self.backlog.offset;
         let last = match told {
             Ok(Told::Output(bytes, is_stderr)) => {
                 let unfinished = &mut self.unfinished[usize::from(is_stderr)];

@@ -3,7 +3,8 @@
 use axum::Json;
 use axum::response::Response;
 use http::StatusCode;
-use roost_agent_client::{Command, Follower, Told};
+use roost_agent::protocol::process::POLLER;
+use roost_agent_client::{Acknowledger, Command, Follower, Told};
 use roost_types::Code;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -130,11 +131,15 @@ pub async fn output(
     InQuery(reader): InQuery<Reader>,
 ) -> Reply<Response> {
     let (offset, encoding) = (offset.unwrap_or(0), encoding.unwrap_or_default());
-    let command = reader.of(Command::with_pid(call.agent(None).await?, pid));
-    let follower = call.follow(command.attach(offset), &reader).await?;
+    let command = Command::with_pid(call.agent(None).await?, pid);
     if call.wants_events {
+        let follower = call.follow(reader.of(command).attach(offset), &reader).await?;
         return Ok(call.stream(follower, encoding));
     }
+    let mut follower =
+        call.follow(Command { reader: POLLER, ..command }.attach(offset), &reader).await?;
+    // A poll acknowledges nothing.
+    follower.acknowledger = Acknowledger::Caller;
     let unread = follower.beginning.written.unwrap_or(0).saturating_sub(follower.offset);
     let _room = call.visit.room_for(unread.min(MAX_OUTPUT_BYTES as u64) as usize)?;
     Ok(call.answer(Json(call.attend(so_far(follower, offset, encoding)).await?)))
