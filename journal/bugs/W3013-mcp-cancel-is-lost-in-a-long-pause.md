@@ -1,20 +1,25 @@
 # W3013. An MCP cancel is accepted and lost if the host that serves its call is paused for long
 
-**State:** open
-
-**Harm:** low
+**State:** fixed
 
 **Found by:** a separate test of the fix of W3254, which leaves this.
 
+## How it showed
+
+The host that served an MCP `run` was paused for 25 s. A cancel that went to another host got 202, and the command ran on until its timeout.
+
 ## Cause
 
-Inferred: `tell_of_cancel` forgets a host once that counts as gone, though its calls outlast its lease.
+`tell_of_cancel` forgot a host once that counted as gone, though its calls outlast its lease.
 
-## What was tried
+## Fix
 
-No further fix has been tried yet.
+A host stays among the untold for an hour after its lease has ended, unless it is known to have exited. It is told once it has a new lease.
 
-## Known issue
+## Test
 
-If the host that serves an MCP `run` is paused for over 20 s, a cancel that goes to another host gets 202, and the command runs on until its timeout.
-`testing/blackbox/known-bugs/run W3013` shows it.
+`a_cancel_reaches_a_host_that_was_paused_for_long_or_is_refused`.
+
+## Cost
+
+For an hour after a host has fallen silent, a cancel with no session takes up to 9 s and gets 503, even if it has had its effect.

@@ -1,21 +1,22 @@
 # W3288. A script's `exit` under `set -e` gives 1 in an account that has Debian's `.bash_logout`
 
-**State:** open
-
-**Harm:** high
+**State:** fixed
 
 **Found by:** a separate test of `a353ee4d`.
 
+## How it showed
+
+In an account that `useradd -m` had made, `set -e; exit 0` and `set -e; exit 3` both gave 1.
+
 ## Cause
 
-`Program::of_script` runs `bash -l -c`, so `exit` runs `~/.bash_logout`. Debian's calls `clear_console`, which fails.
+`Program::of_script` runs `bash -l -c`, so `exit` runs `~/.bash_logout`. At the first level of shells Debian's calls `clear_console`, which fails.
 
-## What was tried
+## Fix
 
-No fix has been tried yet.
+The owner gives every command `SHLVL=1`, unless its machine or its call says otherwise. Its shell is then at the second level, where that file does nothing. This covers MCP, E2B's SDKs and older agents too.
+SSH is left out, since bash reads `.bashrc` for a remote command only at the first level.
 
-## Known issue
+## Test
 
-In an account that `useradd -m` has made, a `script` that calls `exit` under `set -e` gets the exit code 1, whatever it gave. That is against `x-exec-result`. Delete the
-account's `.bash_logout`.
-`testing/blackbox/known-bugs/run W3288` shows it.
+`a_scripts_exit_code_is_its_own_in_an_account_that_has_debians_logout_file`.

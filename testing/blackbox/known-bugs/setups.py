@@ -1,7 +1,5 @@
 """What several tests of known bugs set up alike. Unless a test says otherwise, its machine is named `m`."""
 
-import http.client
-import json
 import os
 import socket
 import struct
@@ -84,44 +82,6 @@ def send_only(fleet, method, path):
 def reset(client):
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     client.close()
-
-
-class Events:
-    """An event stream of the API. Nothing is read from it but what is asked for."""
-
-    def __init__(self, fleet, method, path, body=None):
-        self.connection = http.client.HTTPConnection(fleet.ip(0), PORT, timeout=120)
-        headers = {"Accept": "text/event-stream", "Content-Type": "application/json", "Authorization": f"Bearer {TOKEN}"}
-        self.connection.request(method, path, body and json.dumps(body), headers)
-        self.answer = self.connection.getresponse()
-        given(self.answer.status == 200, f"{path} got {self.answer.status}")
-
-    def __iter__(self):
-        return (json.loads(it.removeprefix(b"data:")) for it in self.answer if it.startswith(b"data:"))
-
-    def cut(self):
-        self.answer.close()
-        reset(self.connection.sock)
-
-
-def sdk_machine(fleet, hosts):
-    from roost import Roost
-
-    return Roost([f"http://{fleet.ip(it)}:{PORT}" for it in hosts], TOKEN).machine("m")
-
-
-def count_output(process, on_piece=lambda size: None):
-    """Returns how many bytes the Python SDK gives of a command's output, and how that ends."""
-    from roost import RoostError
-
-    size = 0
-    try:
-        for piece in process.output():
-            size += len(piece.data)
-            on_piece(len(piece.data))
-    except RoostError as error:
-        return size, repr(error)
-    return size, "no error"
 
 
 def use_private_address(fleet):

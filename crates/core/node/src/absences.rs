@@ -143,7 +143,15 @@ impl Absences {
         BTreeMap::from_iter(by_address).into_values().collect()
     }
 
-    /// The same, without those that have exited a moment ago.
+    /// The addresses of those among them whose leases have ended within the last `period`.
+    pub fn unaccounted_within(&self, period: Duration) -> BTreeSet<SocketAddr> {
+        self.review();
+        let known = self.known.lock();
+        let missing = known.values().filter(|it| self.is_unaccounted_for(it));
+        missing.filter(|it| self.age(it.unix_ms) < period).map(|it| it.holder.address).collect()
+    }
+
+    /// As [`Self::unaccounted_for`], without those that have exited a moment ago.
     pub async fn look_for_all(&self) -> Vec<Incarnation> {
         let mut recent = self.unaccounted_for();
         recent

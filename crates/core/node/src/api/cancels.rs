@@ -21,7 +21,8 @@ impl Node {
     pub async fn announce_cancel(&self, call: [u8; 16], is_unique: bool) -> bool {
         let (node, now, deadline) = (self.clone(), self.env().now(), self.deadline());
         self.host.cancels.note(call, now);
-        let mut untold = BTreeSet::from_iter(self.serving_peers().iter().map(|it| it.address));
+        let mut untold = self.host.absences.unaccounted_within(CANCEL_FOR);
+        untold.extend(self.serving_peers().iter().map(|it| it.address));
         if self.tell_of_cancel(call, &mut untold, now).await {
             return true;
         }
@@ -47,7 +48,9 @@ impl Node {
         loop {
             let (local, mut peers) = (&self.local(), self.serving_peers());
             peers.retain(|it| untold.contains(&it.address));
-            *untold = peers.iter().map(|it| it.address).collect();
+            // One that has been paused for long counts as gone, and is told once it has a new lease.
+            let absent = self.host.absences.unaccounted_within(CANCEL_FOR);
+            untold.retain(|it| absent.contains(it) || peers.iter().any(|peer| peer.address == *it));
             let deadline = self.env().now() + STATUS_TIMEOUT;
             let tell = |peer| call_on(local, peer, Call::Cancelled(call), deadline);
             let answers = join_all(peers.iter().map(tell)).await;

@@ -282,6 +282,12 @@ pub fn is_input(request: &RequestHead) -> bool {
     ["SendInput", "StreamInput", "CloseStdin"].iter().any(|name| call.starts_with(name.as_bytes()))
 }
 
+/// Whether a request makes its client a reader of a command.
+pub fn reads_command(request: &RequestHead) -> bool {
+    let call = || path_of(request).strip_prefix("/process.Process/");
+    request.port == PORT && matches!(call(), Some("Start" | "StartOnce" | "Connect"))
+}
+
 /// Whether a call on an agent is one by which a client keeps up with a command that has begun.
 pub fn is_readers(request: &RequestHead) -> bool {
     matches!(path_of(request), "/process.Process/Connect" | "/process.Process/Acknowledge")

@@ -108,6 +108,7 @@ pub async fn call_guest(
                 connection: Some(connection),
                 delivery,
                 has_ended: false,
+                is_commands: agent::reads_command(request),
             };
             Content::Stream(stream::try_unfold(rest, ResponseStream::next).boxed())
         }
@@ -305,17 +306,18 @@ struct ResponseStream {
     /// Whether the response has ended ahead of the request's body, or of its own confirmation.
     has_ended: bool,
     delivery: Option<Delivery>,
+    /// Whether it is a command's output.
+    is_commands: bool,
 }
 
 impl Drop for ResponseStream {
     fn drop(&mut self) {
-        let Some((delivery, mut connection)) = self.delivery.as_ref().zip(self.connection.take())
-        else {
-            return;
-        };
-        delivery.abandon(&mut connection);
+        let Some(mut connection) = self.connection.take() else { return };
+        self.delivery.iter().for_each(|it| it.abandon(&mut connection));
         // A command's wait for its reader begins when this closes, and in an outage no reader can come back.
-        if let Some(outage) = self.permit.rest_of_outage() {
+        if self.is_commands
+            && let Some(outage) = self.permit.rest_of_outage()
+        {
             self.env.spawn(outage.map(move |()| drop(connection)));
         }
     }
