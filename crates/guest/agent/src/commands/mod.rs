@@ -7,6 +7,7 @@ mod description;
 mod drain;
 mod input;
 mod keys;
+mod lull;
 mod output_log;
 mod pages;
 mod spawn;
@@ -39,6 +40,7 @@ use self::description::Description;
 use self::drain::{Drain, Late, unread_by_filters};
 use self::input::Inlet;
 use self::keys::Keys;
+use self::lull::Lull;
 use self::output_log::{OutputLog, Reader};
 pub use self::pages::Channel;
 use self::spawn::spawn;
@@ -60,6 +62,7 @@ pub struct Commands {
     /// The commands that the agent knows of, oldest first.
     known: Mutex<VecDeque<Arc<Command>>>,
     keys: Mutex<Keys>,
+    lull: Mutex<Lull>,
     room: Room,
 }
 
@@ -91,7 +94,7 @@ struct Command {
 impl Commands {
     /// Their output is kept in `room`.
     pub fn new(room: Room) -> Self {
-        Self { known: Mutex::default(), keys: Keys::load().into(), room }
+        Self { known: Mutex::default(), keys: Keys::load().into(), lull: Mutex::default(), room }
     }
 
     /// Drops every key, and every command that has exited.
@@ -220,7 +223,12 @@ impl Commands {
         // One of the last to end gives way to an earlier one only if its own end has been told.
         let excess = ended.len().saturating_sub(MAX_ENDED);
         ended.sort_by_key(|command| command.output_log.ended_at());
-        let spared = spare(&ended);
+        let mut spared = spare(&ended);
+        if let Some(lull) = self.lull.lock().note_start() {
+            let is_in_lull = |at| lull.start < at && at <= lull.end;
+            let unsure = ended.iter().filter(|it| it.output_log.ended_at().is_some_and(is_in_lull));
+            spared.extend(unsure.cloned());
+        }
         let mut ended: Vec<_> = ended.into_iter().enumerate().collect();
         ended.sort_by_cached_key(|(place, command)| match command.output_log.heard() {
             Heard::Yes => 0,

@@ -138,6 +138,24 @@ async fn the_commands_whose_ends_are_likeliest_to_be_wanted_are_kept() {
     }
 }
 
+/// L3460.
+#[tokio::test(start_paused = true)]
+async fn results_that_were_sent_while_no_call_came_are_kept_until_their_readers_could_come_back() {
+    let (commands, count) = (Commands::default(), 4 * MAX_ENDED);
+    let all = Vec::from_iter((0..count as u32).map(|pid| add(&commands, pid)));
+    commands.make_room().unwrap();
+    tokio::time::sleep(DELIVERY_TIME).await;
+    for command in all {
+        end_after(&command, 10, true).await;
+    }
+    tokio::time::sleep(10 * RETURN_TIMEOUT).await;
+    for kept in [count; 6].into_iter().chain([MAX_ENDED]) {
+        commands.make_room().unwrap();
+        assert_eq!(commands.known.lock().len(), kept);
+        tokio::time::sleep(RETURN_TIMEOUT / 6).await;
+    }
+}
+
 /// One command, and the calls that `roost exec` makes on it.
 struct Shared {
     commands: Commands,
