@@ -9,7 +9,7 @@
 //! the machine's owner in the replica and sends the request there. On the owner, [`Node::admit`]
 //! (`machine/dispatch.rs`) finds no running guest and posts to the machine's actor. The actor waits
 //! in `cpu`, resumes the guest from its last capture in `machine/owner/wake.rs`,
-//! and gives the request a [`Permit`] to pass `machine/gate.rs`.
+//! and gives the request a [`Permit`] to pass `machine/gate`.
 //!
 //! **A failover.** The router holds requests for an owner that does not answer, and
 //! that owner's witnesses miss its heartbeats (`liveness/heartbeats.rs`). After a term of silence
@@ -86,8 +86,7 @@ mod uploads;
 mod zones;
 
 pub use admission::{
-    Access, Conditions, Credential, GuestActivity, GuestConnections, GuestGauge, GuestQueue,
-    QueueTicket, Standing,
+    Access, Conditions, Credential, GuestConnections, Lane, QueueTicket, Standing,
 };
 pub use api::events::{EventList, News};
 pub use api::{
@@ -108,7 +107,6 @@ pub use roost_fence::webhooks::{Webhook, WebhookSettings};
 pub use roost_gossip::Query;
 pub use roost_types::tuning::REQUEST_DEADLINE;
 pub use routing::RoutedCall;
-pub use tuning::admission::MAX_GUEST_CONCURRENCY;
 pub use tuning::api::{MAX_FORKS, MAX_OWNERS_ASKED, MAX_PROJECT_TOKENS, OWNERS_ASKED_AT_ONCE};
 pub use tuning::background::SAME_SIGNAL_WITHIN;
 pub use tuning::machine::FINISH_REQUESTS_FOR;
