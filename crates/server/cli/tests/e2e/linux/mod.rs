@@ -32,6 +32,7 @@ mod long_polls;
 mod operating;
 mod overhead;
 mod projects;
+mod readers;
 mod reboot;
 mod recipes;
 mod restores;
