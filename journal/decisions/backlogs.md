@@ -16,6 +16,7 @@ waited in order until their deadlines, so each reached the front just as its tim
 
 A connection that comes free now goes to a request that is still waiting for one. And a request is refused as soon as the pace of its queue shows
 that its turn would come too late. A 503 `overloaded` has a `Retry-After` of 1 or 2 s, at random. That jitter was not measured by itself.
+The early refusals have since been [taken out](adaptive-concurrency.md), because the forecast refused requests that had time.
 
 A cell lists its runs. The guest was emulated, on 4 cores of a very busy computer, and could answer 51 to 83 requests a second. The first run of the first
 row is a release of `cd3028fc`, and the rest are development builds. Waits include 3 s of being held. No answer was wrong.

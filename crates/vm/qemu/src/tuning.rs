@@ -179,7 +179,7 @@ pub const IDLE_CONNECTION_LIMIT: Duration = Duration::from_millis(500);
 pub const TRIAL_ANSWER_TIME: Duration = Duration::from_millis(50);
 /// How often a guest is pinged while a request waits for it to show that it runs.
 pub const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// How often a SYN that the guest has not answered is sent again. The link loses nothing, so either
+/// How soon a SYN that the guest has not answered is first sent again. The link loses nothing, so either
 /// the guest is busy or its server's queue was full.
 pub const SYN_RESEND_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a guest has to close its side, after the host has let go of a connection, and to take

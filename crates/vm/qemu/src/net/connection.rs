@@ -30,7 +30,8 @@ impl Connection {
     /// A wake lets all its held requests go at once, and many servers listen with a short queue:
     /// Python's has five places. Linux drops what does not fit, and TCP would try again after 1, 3
     /// and 7 s. So a port gets one handshake at a time, of which only the SYN can then be dropped,
-    /// and that is soon sent again.
+    /// and that is soon sent again. The pauses grow, since a guest that is short of a core could
+    /// otherwise spend all its share on the repeats.
     pub(super) async fn open(shared: &Arc<SharedStack>, port: u16) -> Result<Self, GuestError> {
         let _turn = shared.handshakes_on(port).lock_owned().await;
         let handle = shared.change(|stack| match stack.is_closed {
@@ -41,8 +42,10 @@ impl Connection {
         })?;
         let connection =
             Self { shared: shared.clone(), handle, is_kept: false, answer_listener: None };
+        let began = tokio::time::Instant::now();
         let is_established = loop {
-            match tokio::time::timeout(SYN_RESEND_INTERVAL, connection.established()).await {
+            let pause = SYN_RESEND_INTERVAL.max(began.elapsed() / 2);
+            match tokio::time::timeout(pause, connection.established()).await {
                 Ok(is_established) => break is_established,
                 Err(_) => shared.change(|stack| stack.resend_syn(handle)),
             }
