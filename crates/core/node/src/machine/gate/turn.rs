@@ -55,7 +55,7 @@ impl Permit {
             () = closing => return Ok(false),
             () = self.closed() => return Ok(false),
             turn = ticket.turn() => turn,
-            never = self.make_room(ticket) => match never {},
+            never = self.make_room(ticket), if gate.spaces.volume.is_some() => match never {},
         };
         let waited = gate.ownership.env.now() - began;
         metrics::histogram!("roost_guest_queue_wait_seconds").record(waited);
