@@ -11,11 +11,14 @@ const AGENT: Lane = Lane::named("agent");
 const INPUT: Lane = Lane { name: "input", bound: MAX_INPUT_CONCURRENCY };
 /// An upload waits for as long as its client likes.
 const UPLOADS: Lane = Lane::named("uploads");
+/// A command waits only briefly for its reader to come back, so that must not queue behind new commands.
+const READERS: Lane = Lane::named("readers");
 
 pub fn lane_of(request: &RequestHead) -> Lane {
     match request.port {
         agent::PORT if agent::is_input(request) => INPUT,
         agent::PORT if agent::is_upload(request) => UPLOADS,
+        agent::PORT if agent::is_readers(request) => READERS,
         agent::PORT => AGENT,
         _ => Lane::SERVERS,
     }
@@ -45,9 +48,11 @@ mod tests {
         assert!(INPUT.bound >= roost_agent::MAX_RUNNING);
         assert_eq!(["SendInput", "StreamInput", "CloseStdin"].map(call), [INPUT; 3]);
         assert_eq!(["POST /files", "POST /files?path=a"].map(lane), [UPLOADS; 2]);
-        assert_eq!(["Start", "SendSignal", "Acknowledge"].map(call), [AGENT; 3]);
+        assert_eq!(["Start", "SendSignal"].map(call), [AGENT; 2]);
+        assert_eq!(["Connect", "Acknowledge"].map(call), [READERS; 2]);
         assert_eq!(lane("GET /files?path=a"), AGENT);
-        let lanes = std::collections::BTreeSet::from([AGENT, INPUT, UPLOADS, Lane::SERVERS]);
-        assert_eq!(lanes.len(), 4);
+        let lanes =
+            std::collections::BTreeSet::from([AGENT, INPUT, UPLOADS, READERS, Lane::SERVERS]);
+        assert_eq!(lanes.len(), 5);
     }
 }
