@@ -44,6 +44,29 @@ What it does not do, by the same model:
 - Beside a build, 1 to 4% of sleepers were refused if their waits were exponential, a third of them were quick, or the guest's share of a core swung threefold.
 - If a build begins together with a burst of long waits, in a guest with a part of a core, the evidence comes too late for the first of them.
 
+### On real guests
+
+Guests were emulated, and the computer was very busy with compilers. Each figure is from one run. A threaded Python server got:
+
+| Load | Outcome |
+| --- | --- |
+| 30 a second of 50 ms of CPU, whose clients close after 2 s | It ran 254 and served 246. In a like test the first design ran 405 and served 71. |
+| 6 a second of 400 ms of CPU | It ran 47, served 47, and answered at once afterwards. |
+| 20 a second that sleep 0.4 s, and 8 that sleep 6 s, beside an endless loop | All were served, within 0.8 and 6.9 s. |
+| The first load beside that loop | It ran 134 and served 62. |
+
+The peak load had 52 calls a second, which took 70% of the cores. Shedding by pressure was gone, and a busy guest's share was still cut to a third.
+
+| | No fault: p99, unserved | Surge: unserved of those due after it | Usual again |
+| --- | --- | --- | --- |
+| `a353ee4d`, in other runs | 0.5 to 30 s, up to 81 | 175 to 508, at 46 a second | not in 45 s |
+| Each server judges by itself, and runs dry until its guest is idle | 3.4 s, none | 449 of 1,542 | not in 30 s |
+| The design above | 1.0 s, none | 517 of 1,563 | not in 30 s |
+
+**So the queue does not mend a surge.** The most popular machines answered under one call a second in it, and some none for most of a minute. We infer that with a third of a twelfth of a core even
+four requests in each lane outlast their clients. Running commands, which no limit counts, take from that share too. The 2,700 calls that a surge leaves also keep coming back, and a host cannot tell them from new ones.
+An unanswered SYN is now repeated ever less often, in case such a guest spends its share on those. That has not been measured.
+
 ## The first design
 
 A server could have four requests, and as many more as it got through in the last 250 ms. Requests stopped counting when all of QEMU's threads slept at two looks in a row,
