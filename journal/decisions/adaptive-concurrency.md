@@ -38,7 +38,7 @@ A cell has the mean and the most requests in the guest.
 
 We had guessed that the design could be much smaller. It has no forecast, no rounds and no credit, but the evidence takes as many lines as those did.
 
-What it does not do, by the same model:
+What it does not do, by the same model, is in [P3400](../bugs/P3400-waits-that-begin-with-a-build-are-refused.md) and [P3401](../bugs/P3401-heavy-requests-can-flood-a-guest.md):
 
 - Beside a real build, an overloaded server that computes for 0.2 s or more, or for very uneven times, can still be given all 128. So can any whose requests cost 2 s.
 - Beside a build, 1 to 4% of sleepers were refused if their waits were exponential, a third of them were quick, or the guest's share of a core swung threefold.

@@ -335,6 +335,24 @@ async fn many_short_waits_beside_a_build_are_all_served() {
     }
 }
 
+/// P3400.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is served")]
+async fn known_bug_long_waits_that_begin_together_with_a_build_are_all_served() {
+    let guest = Guest::new(4);
+    guest.begin(Busy);
+    guest.longest_wait_of_sleepers(500 * MS, 20 * SECOND).await;
+}
+
+/// P3401.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was flooded")]
+async fn known_bug_a_backlog_of_very_heavy_requests_stays_in_the_host() {
+    let guest = Guest::new(1);
+    join_all((0..200).map(|n| guest.ask(n * 200 * MS, guest.compute(2000)))).await;
+    assert!(guest.most_inside.load(Relaxed) <= 20, "it was flooded");
+}
+
 /// P3301.
 #[tokio::test(start_paused = true)]
 async fn short_waits_are_all_served_if_a_build_or_a_long_read_begins_before_or_among_them() {
