@@ -45,7 +45,7 @@ mod tests {
             })
         };
         let call = |name| lane(&format!("POST /process.Process/{name}"));
-        assert!(INPUT.bound >= roost_agent::MAX_RUNNING);
+        assert!(call("SendInput").bound >= roost_agent::MAX_RUNNING);
         assert_eq!(["SendInput", "StreamInput", "CloseStdin"].map(call), [INPUT; 3]);
         assert_eq!(["POST /files", "POST /files?path=a"].map(lane), [UPLOADS; 2]);
         assert_eq!(["Start", "SendSignal"].map(call), [AGENT; 2]);
