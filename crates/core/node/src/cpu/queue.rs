@@ -97,6 +97,11 @@ impl Queue {
         self.projects.entries.values().flat_map(|lanes| lanes.entries.values())
     }
 
+    /// Whether the first job of some lane is past its deadline.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.lanes().filter_map(BTreeMap::first_key_value).any(|(_, it)| it.deadline <= now)
+    }
+
     pub fn push(&mut self, lane: Lane, number: u64, waiter: Waiter) {
         if self.is_empty() {
             self.last_turn = waiter.since;

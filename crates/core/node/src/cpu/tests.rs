@@ -166,11 +166,11 @@ async fn rescues_give_way_only_while_other_machines_wake_and_no_core_is_free() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sleeps_are_sure_of_half_the_places_on_a_host_that_is_full() {
+async fn a_sleep_gives_way_to_starts_until_its_deadline() {
     let host = Host::new();
-    host.find_cores_taken();
-    let _held = host.admit_all(Class::Resume);
-    assert_eq!(host.admit_all(Class::Sleep).len(), 2);
+    let (_held, began) = (host.admit_all(Class::Resume), host.env.now());
+    let _permit = host.cpu.admit(Job::new(Class::Sleep, Cost::Core, began + ms(500))).await;
+    assert!((ms(500)..ms(520)).contains(&(host.env.now() - began)));
 }
 
 #[tokio::test(start_paused = true)]

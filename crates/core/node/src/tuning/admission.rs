@@ -36,6 +36,8 @@ pub const CORE_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 pub const PRESSURE_AVERAGE: Duration = Duration::from_secs(2);
 /// Work that can wait does so while this share of the latest probes found no free core.
 pub const SHORT_OF_CORES: f32 = 0.6;
+/// The longest that an idle Linux guest's sleep waits for that to pass.
+pub const MAX_SLEEP_DELAY: Duration = Duration::from_secs(8);
 /// How often paced jobs get credit.
 pub const PACE_TICK: Duration = Duration::from_millis(10);
 /// How a pace follows the waits for a thread. A share is a number of threads.
