@@ -49,7 +49,7 @@ These are simulated, with `faults_at_peak`, before guests had an adaptive limit 
 
 **Nearly all of the gain is from putting sleeps off.** We had expected it from ordering the starts. At the peak, 30 sleeps a second at 65 ms take two of the 3.6 busy cores, and a request soon undoes most of them.
 Sixteen timeouts were no better than eight. Thresholds from 0.4 to 0.8 for "no free core" differed by less than the seeds did. The price is that an idle guest runs, and is counted as running, for up to 8 s more.
-On real hosts it [saved nothing](peak.md#each-switch), since an idle guest is not free there, and it was taken out again.
+On real hosts it [saved nothing](peak.md#each-switch), since an idle guest is not free there, but it costs nothing either.
 
 | Before, and with the last row | Unserved | The lost machines | Other wakes |
 | --- | --- | --- | --- |

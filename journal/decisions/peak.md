@@ -35,12 +35,14 @@ Calls were counted for 24 s in each phase. The first four rows each add to the o
 | No shedding, and CPU without answers opens no limit | 4.3, 11.6, 0.7, 0.4 | none | 108, 106, 0, 2 | 30, 30, 10, 15 | 143, 140, 80, 88 |
 | **A guest with requests keeps its share** | 2.3, 6.7, 0.9, 0.5 | none | 87, 7, 0, 0 | 30, 27, 13, 20 | 117, 114, 93, 106 |
 | Two rescues at once | 30, 0.7, 0.6, 0.6 | 107, 0, 0, 0 | 638, 83, 25, 27 | 30, 30, 24, 21 | 261, 123, 105, 102 |
-| **· and no sleep is put off** | 1.1, 1.2, 0.7, 0.4 | none | 10, 0, 13, 0 | 26, 18, 27, 16 | 108, 100, 106, 94 |
+| · and no sleep is put off | 1.1, 1.2, 0.7, 0.4 | none | 10, 0, 13, 0 | 26, 18, 27, 16 | 108, 100, 106, 94 |
 | · and no limit on thaws | 3.3, 0.9, 0.6, 0.4 | none | 21, 79, 11, 15 | 30, 30, 25, 27 | 103, 106, 84, 92 |
 | · and slices of 0.3 ms for the hosts' and QEMU's own threads | 30, 1.7, 1.3, 0.7 | 31, 0, 0, 0 | 232, 108, 3, 46 | ?, 30, 22, 30 | 123, 131, 109, 122 |
 | · those slices, and guests nicer by five | 4.9, 3.7, 1.8, 0.9 | none | 292, 120, 45, 124 | 30, 30, 30, 30 | 191, 144, 124, 126 |
 
-- **Kept:** [no shedding](one-mover.md), [a new queue for guests](adaptive-concurrency.md), the share, and sleeps that are not put off. Putting them off saved the host 1 or 2 ms a call, and cost the guests more.
+- **Kept:** [no shedding](one-mover.md), [a new queue for guests](adaptive-concurrency.md), and the share.
+- **Not putting sleeps off was taken out and put back.** It cost the host 1 or 2 ms a call and saved the guests as much, and only one of its four calm runs was clearly better than the row that ran beside it.
+  An idle guest has since become half as dear, and without the delay the simulator's kill, silent zone and rolling restart all missed their limits.
 - **Two rescues at once were worse** in every round, though their own wait fell by about half. We had expected a gain. On a full core the first ends later and the last no sooner, so one at a time stays.
 - **Favouring the threads that move packets was much worse.** It cut their waits by two thirds, as we had hoped, but a call then cost a fifth more CPU. Each preemption costs an emulator its caches. That pointed the other way, to [longer turns for guests](cpu-in-the-guest.md).
 

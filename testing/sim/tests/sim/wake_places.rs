@@ -44,7 +44,7 @@ fn wakes_that_wait_for_the_bucket_hold_up_none_that_has_its_pages() {
         let host = world.add_host();
         world.pass_ms(5000).await;
         assert!(world.terminate(&first).await);
-        assert!(world.until(seconds(60), || owned_by(world, &names, &host) == names).await);
+        assert!(world.until(seconds(60), || names.iter().all(|it| is_on(world, it, &host))).await);
         let (warm, cold) = names.split_first().expect("there are some");
         use_and_suspend(world, warm).await;
         let stalled =

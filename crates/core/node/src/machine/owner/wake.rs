@@ -393,12 +393,7 @@ impl Owner<'_> {
         }
     }
 
-    pub(super) fn launch(
-        &self,
-        resume: Option<Bytes>,
-        loan: &Loan,
-        cpu: &CpuMeter,
-    ) -> Launch {
+    pub(super) fn launch(&self, resume: Option<Bytes>, loan: &Loan, cpu: &CpuMeter) -> Launch {
         let bucket = self.context.machines.host.parts.bucket.clone();
         Launch {
             clock: Some(Arc::new(move || bucket.unix_time_ms())),
