@@ -65,7 +65,9 @@ The peak load had 52 calls a second, which took 70% of the cores. Shedding by pr
 
 **So the queue does not mend a surge.** The most popular machines answered under one call a second in it, and some none for most of a minute. We infer that with a third of a twelfth of a core even
 four requests in each lane outlast their clients. Running commands, which no limit counts, take from that share too. The 2,700 calls that a surge leaves also keep coming back, and a host cannot tell them from new ones.
-An unanswered SYN is now repeated ever less often, in case such a guest spends its share on those. That has not been measured.
+An unanswered SYN is now repeated ever less often, in case such a guest spends its share on those. That has not been measured by itself.
+
+A later build also had that, and the cheaper emulation of guests. Its p99 with no fault was 0.84 s. After a `kill -9` no call went unserved, the lost machines' p90 was 2.0 s, and the fleet was usual again in 6 s.
 
 ## The first design
 
