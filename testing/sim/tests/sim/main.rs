@@ -31,6 +31,7 @@ mod leaving;
 mod lists;
 mod long_requests;
 mod lost_time;
+mod moves_in_outages;
 mod narrow_links;
 mod neighbours;
 mod operators_moves;

@@ -78,17 +78,46 @@ fn of_two_moves_for_one_epoch_only_one_succeeds() {
 
 /// P3258.
 #[test]
-#[should_panic(expected = "the stream has blocked every move")]
-fn known_bug_an_endless_stream_blocks_every_move() {
-    scenario_times(1, hosts(2), async |world| {
+fn an_endless_stream_holds_up_the_operators_repeated_move_only_for_its_time() {
+    scenario(hosts(2), async |world| {
         let name = &running_machine(world).await;
         let (owner, _) = owner_and_others(world, name);
         let mut stream = crate::long_requests::enter(&owner, name).await.expect("all is well");
         stream.hold_moves_up_for(seconds(15));
-        let give_up_at = world.now() + seconds(70);
+        let (began, give_up_at) = (world.now(), world.now() + seconds(25));
         while move_at(&owner, name, None).await.is_err() {
             assert!(world.now() < give_up_at, "the stream has blocked every move");
             world.pass_ms(1000).await;
         }
+        assert!(world.now() >= began + seconds(15), "the stream was cut before its time");
+    });
+}
+
+#[test]
+fn a_move_that_the_operator_gave_up_does_not_shorten_the_wait_of_a_later_one() {
+    scenario(hosts(2), async |world| {
+        let name = &running_machine(world).await;
+        let (owner, _) = owner_and_others(world, name);
+        let _request = crate::long_requests::enter(&owner, name).await.expect("all is well");
+        for _ in 0..3 {
+            assert!(move_at(&owner, name, None).await.is_err());
+            world.pass_ms(30_000).await;
+        }
+        assert!(is_on(world, name, &owner));
+    });
+}
+
+#[test]
+fn a_move_in_an_outage_is_refused_and_its_machine_answers_on() {
+    scenario(roost_sim::Setup { zones: 3, ..hosts(3) }, async |world| {
+        let name = running_machine(world).await;
+        world.pass_ms(3000).await;
+        let (owner, others) = owner_and_others(world, &name);
+        let _outage = world.break_bucket(bucket(None, Symptom::Swallowed));
+        world.pass_ms(500).await;
+        let requests = traffic(world, &others, std::slice::from_ref(&name), seconds(15));
+        let (moved, answers) = futures::join!(move_at(&owner, &name, None), requests);
+        assert!(moved.is_err_and(|code| code.is_retryable()), "{moved:?}");
+        assert!(answers.iter().all(Result::is_ok), "{answers:?}");
     });
 }

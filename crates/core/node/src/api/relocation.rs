@@ -6,7 +6,7 @@ use roost_types::{Code, Drivers, LogName, Result};
 use super::{MachineInfo, MachineState, Node, Target};
 use crate::calls::{Answer, Call, Command, RouteError};
 use crate::handler::call_on;
-use crate::ranking::Fit;
+use crate::machine::Purpose;
 
 #[roost_types::boxed]
 impl Node {
@@ -20,6 +20,10 @@ impl Node {
         let not_now = |why: &str| Code::Unavailable.because(format!("{log} {why}"));
         let owner = owner.ok_or_else(|| not_now("is between two hosts"))?;
         let taker = self.taker_for(&before, &owner)?;
+        let deadline = self.deadline();
+        if self.env().timeout_at(deadline, local.machines.is_bucket_answering()).await != Ok(true) {
+            return Err(not_now("stays where it is, since the bucket does not answer"));
+        }
         // A taker of format 7 would check these only after the release.
         let has_checks = self.env().formats().has_v8();
         let take = Call::Command {
@@ -29,7 +33,7 @@ impl Node {
             life: before.life.filter(|_| has_checks),
             attempt: None,
         };
-        match call_on(local, &taker.incarnation, take, self.deadline()).await {
+        match call_on(local, &taker.incarnation, take, deadline).await {
             Ok(Answer::Report(report)) => gossip.learn(report.row),
             Err(RouteError::Failed(error)) if error.code == Code::EpochMismatch => {
                 return Err(error);
@@ -64,11 +68,9 @@ impl Node {
         // A guest that has not been saved since its boot is saved as it leaves.
         let has_guest = *state != MachineState::Asleep && settings.needs() != Drivers::NONE;
         let platform = machine.platform.or(owner.summary.platform.filter(|_| has_guest));
-        let suits = |it: &Member| {
-            it.incarnation.id != owner.incarnation.id
-                && !Fit::of(settings.memory_mib, platform, &it.summary).loses_memory
-        };
-        ranking.takers(name).find(suits).ok_or_else(|| match ranking.reaches_every_host() {
+        let taker =
+            local.machines.choose_taker(name, Purpose::Operator(platform), &[owner.incarnation.id]);
+        taker.ok_or_else(|| match ranking.reaches_every_host() {
             true => Code::Unprocessable.because(format!(
                 "no other host has room for machine {name}, and can resume its memory"
             )),

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use roost_gossip::{Member, Status};
 use roost_types::{IncarnationId, Instant, Name};
 
-use super::hand_over::{hand_over, hand_over_sleeper};
 use crate::local::LocalIncarnation;
+use crate::machine::Purpose;
 use crate::ranking::Fit;
 use crate::rate_limit::RateLimit;
 use crate::tuning::background::{
@@ -32,12 +32,6 @@ struct Balancer {
     orphans: usize,
 }
 
-struct Move {
-    name: Name,
-    taker: Member,
-    even_if_awake: bool,
-}
-
 pub async fn run(local: Arc<LocalIncarnation>) {
     let (eligible_since, fruitless) = Default::default();
     let mut balancer = Balancer { local: local.clone(), eligible_since, fruitless, orphans: 0 };
@@ -51,11 +45,8 @@ pub async fn run(local: Arc<LocalIncarnation>) {
             let mut moves = balancer.plan();
             moves.truncate(round.div_duration_f64(limit.interval()).round() as usize);
             let local = &local;
-            let make = |it: Move| async move {
-                match it.even_if_awake {
-                    true => hand_over(local, &it.name, &it.taker, || true).await,
-                    false => hand_over_sleeper(local, &it.name, &it.taker).await,
-                }
+            let make = |(name, purpose): (Name, Purpose)| async move {
+                local.machines.hand_over(&name, purpose).await;
             };
             limit.for_each(&local.env, moves, OFFERS_AT_ONCE, make).await;
         }
@@ -67,7 +58,7 @@ pub async fn run(local: Arc<LocalIncarnation>) {
 
 impl Balancer {
     /// The moves that would be right now, the cheapest first.
-    fn plan(&mut self) -> Vec<Move> {
+    fn plan(&mut self) -> Vec<(Name, Purpose)> {
         let (local, now) = (self.local.clone(), self.local.env.now());
         let mut members = local.gossip().members();
         members.retain(|m| m.status == Status::Alive && !m.summary.draining && m.summary.slots > 0);
@@ -136,7 +127,8 @@ impl Balancer {
             if fit(&taker.summary) <= fit(&own) && has < share(taker) && (!is_in_use || is_starved)
             {
                 taker.summary.machines += 1;
-                moves.push(Move { name, taker: first, even_if_awake: is_starved });
+                let to = first.incarnation.id;
+                moves.push((name, Purpose::Balance { to, even_if_awake: is_starved }));
             }
         }
         self.fruitless = if is_fruitless { state } else { Default::default() };

@@ -1,7 +1,7 @@
 //! How a host leaves without losing what its guests hold.
 //!
-//! Each machine has a loop of its own, so that none waits for another's guest. The loop offers the
-//! machine to the hosts that could take it, and otherwise releases it with no taker. Any host can
+//! Each machine has a loop of its own, so that none waits for another's guest. The loop asks for a move
+//! (`machine/hand_over.rs`), which releases the machine with no taker if none will have it. Any host can
 //! then claim it at once, even one that starts later. So the lease guards nothing once the loops
 //! have ended, and the host keeps it for as long as it speaks to its peers.
 //!
@@ -16,21 +16,16 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_fence::record::Machine;
-use roost_gossip::Member;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
-use roost_types::{IncarnationId, Instant, Name};
-use tokio::sync::Semaphore;
+use roost_types::{Instant, Name};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
-use super::hand_over::{prepare, transfer};
 use crate::calls::Command;
 use crate::local::LocalIncarnation;
-use crate::machine::Preconditions;
-use crate::ranking::{cpu_of, is_much_busier};
+use crate::machine::{Outcome, Preconditions, Purpose};
 use crate::tuning::background::{
-    ANNOUNCE_FOR, AWAKE_REPORT_EVERY, HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR, LEAVE_STEP_FOR,
-    LOG_WAIT_AFTER, OFFERS_AT_ONCE, PRESSURE_GAP, RESIGN_FOR, SAME_SIGNAL_WITHIN, SAVE_FOR,
+    ANNOUNCE_FOR, HAND_OVER_FOR, LEAVE_STEP_FOR, LOG_WAIT_AFTER, RESIGN_FOR, SAME_SIGNAL_WITHIN,
+    SAVE_FOR,
 };
 
 /// Why a host has left with guests whose state may not be in the bucket.
@@ -78,16 +73,12 @@ impl StopWaiting {
 /// that are saved are given up on, unless the operator tells the host to `stop` waiting.
 pub async fn vacate(local: &Arc<LocalIncarnation>, stop: &StopWaiting) -> Result<(), Unsaved> {
     let (env, machines) = (&local.env, &local.machines);
+    stop.leaving_since.get_or_init(|| env.now());
     let departure = Departure {
         local,
         stop,
-        since: *stop.leaving_since.get_or_init(|| env.now()),
         is_for_good: *stop.was_draining.get_or_init(|| machines.is_draining()),
-        offers: Semaphore::new(OFFERS_AT_ONCE),
-        releases: Semaphore::new(OFFERS_AT_ONCE),
-        preparing: TaskTracker::new(),
         are_prepared: CancellationToken::new(),
-        offers_are_over: CancellationToken::new(),
         out_of_time: CancellationToken::new(),
         stages: Mutex::default(),
         never_paused: Mutex::default(),
@@ -151,17 +142,10 @@ async fn end_last_lease(local: &Arc<LocalIncarnation>) {
 struct Departure<'a> {
     local: &'a Arc<LocalIncarnation>,
     stop: &'a StopWaiting,
-    since: Instant,
     /// Whether the operator had drained the host, and so wants all its machines elsewhere.
     is_for_good: bool,
-    offers: Semaphore,
-    /// The release of a sleeping machine with no taker takes one.
-    releases: Semaphore,
-    /// Each costly move holds a token until its taker is ready for it.
-    preparing: TaskTracker,
-    /// Fires the first time that none does.
+    /// Fires the first time that no machine is waiting for its taker.
     are_prepared: CancellationToken,
-    offers_are_over: CancellationToken,
     /// Fires when the exit's deadline leaves guests no more time to pause.
     out_of_time: CancellationToken,
     /// The machines whose loops are running.
@@ -177,8 +161,8 @@ enum Stage {
     Begun,
     /// Its guest has requests to finish. That wait ends by itself, so it costs no guest its memory.
     FinishingRequests,
-    /// The lease has lapsed, so its guest could not be asked to pause.
-    AwaitingLease,
+    /// The bucket is away or the lease has lapsed, so its guest has not been asked to pause.
+    AwaitingBucket,
     /// Its guest has had its chance to pause. That is busy, or the bucket is slow.
     Overdue,
 }
@@ -208,32 +192,15 @@ impl Departure<'_> {
     /// Tells the loops of the stages that have come.
     fn keep_time(&self) {
         let (machines, now) = (&self.local.machines, self.local.env.now());
-        let (plan, is_told) = (machines.exit_plan(), self.stop.told.is_cancelled());
-        if !self.awaits_takers() {
+        if self.stop.told.is_cancelled() {
+            machines.hurry_exit();
+        }
+        if !machines.awaits_takers() {
             self.are_prepared.cancel();
         }
-        if is_told {
-            machines.hurry_requests(self.since);
-        }
-        if is_told && now >= self.since + HAND_OVER_IF_SIGNALLED_FOR
-            || plan.is_some_and(|it| now >= it.offers_by)
-        {
-            self.offers_are_over.cancel();
-        }
-        if plan.is_some_and(|it| now >= it.paused_by) {
+        if machines.exit_plan().is_some_and(|it| now >= it.paused_by) {
             self.out_of_time.cancel();
         }
-    }
-
-    /// Whether some machine stays only until its taker is ready for it.
-    fn awaits_takers(&self) -> bool {
-        let has_time = self.local.env.now() < self.prepared_by() && !self.stop.told.is_cancelled();
-        has_time && !self.preparing.is_empty()
-    }
-
-    /// Until when machines may stay for the sake of a smoother move.
-    fn prepared_by(&self) -> Instant {
-        self.local.machines.exit_plan().map_or(self.since + HAND_OVER_FOR, |it| it.prepared_by)
     }
 
     /// The loop of one machine.
@@ -264,30 +231,18 @@ impl Departure<'_> {
 
     /// One attempt to hand the machine over, or else to leave it without an owner.
     async fn try_to_release(&self, name: &Name) -> Stage {
-        let (local, began) = (self.local, self.local.env.now());
+        let local = self.local;
         if !local.lease.is_live() {
-            return Stage::AwaitingLease;
+            return Stage::AwaitingBucket;
         }
         if self.leave_behind(name).await {
             return Stage::Begun;
         }
-        let preparing = local.machines.is_costly_to_move(name).then(|| self.preparing.token());
-        let _mover = self.copy_ahead(name).await;
-        match local.machines.summary().is_restarting() {
-            true => drop(preparing),
-            false => self.offer(name, preparing).await,
-        }
-        if local.machines.has_state_of(name) && !local.machines.was_put_off(name, began) {
-            let _turn = match local.machines.is_running(name) {
-                true => None,
-                false => Some(self.releases.acquire().await),
-            };
-            self.command(name, Command::Release { even_if_awake: true }).await;
-        }
-        match local.machines.was_put_off(name, began) {
-            true => Stage::FinishingRequests,
-            false if local.lease.is_live() => Stage::Overdue,
-            false => Stage::AwaitingLease,
+        match local.machines.hand_over(name, Purpose::Exit { is_for_good: self.is_for_good }).await {
+            Outcome::PutOff => Stage::FinishingRequests,
+            Outcome::BucketIsAway => Stage::AwaitingBucket,
+            _ if local.lease.is_live() => Stage::Overdue,
+            _ => Stage::AwaitingBucket,
         }
     }
 
@@ -313,127 +268,14 @@ impl Departure<'_> {
         if !machines.summary().is_restarting() {
             self.are_prepared.cancelled().await;
         }
-        let _turn = self.releases.acquire().await;
-        if can_wait() {
+        let _turn = machines.moves.releases.acquire().await;
+        if machines.is_bucket_answering().await && can_wait() {
             local.host.left_behind.insert(name.clone(), true, local.env.now());
             self.command(name, Command::Release { even_if_awake: false }).await;
         }
         let waits = !machines.has_state_of(name) || can_wait();
         local.host.left_behind.insert(name.clone(), waits, local.env.now());
         waits
-    }
-
-    /// Lets the guest serve on while most of its memory is uploaded. Pages that change again make the
-    /// exit longer, and a host may be killed for that. So this is done only at first, only if another
-    /// host can go on serving the guest, and while the operator is content to wait.
-    async fn copy_ahead(&self, name: &Name) -> Option<impl Send> {
-        let until = self.prepared_by();
-        self.local.ranking().takers(name).next().filter(|_| self.local.env.now() < until)?;
-        tokio::select! {
-            biased;
-            () = self.stop.told.cancelled() => None,
-            () = self.local.env.sleep_until(until) => None,
-            mover = self.local.machines.copy_ahead(name) => mover,
-        }
-    }
-
-    /// Offers the machine to the hosts that could take it, if there are any. Takers that do not
-    /// answer must not keep it from being saved, so the time for this is limited.
-    async fn offer(&self, name: &Name, mut preparing: Option<impl Send>) {
-        let (local, env, machines) = (self.local, &self.local.env, &self.local.machines);
-        // Moves that have waited in vain for their takers do not all go at one moment. Sleepers stop
-        // waiting early, so that there is time to offer them all.
-        let (third, is_in_demand) =
-            ((self.prepared_by() - self.since) / 3, machines.is_in_demand(name));
-        let prepared_by = match is_in_demand {
-            true => self.prepared_by() - third.mul_f64(env.random() as f64 / u64::MAX as f64),
-            false => self.since + third,
-        };
-        let mut until = (self.since + HAND_OVER_FOR).max(self.prepared_by());
-        if machines.is_running(name) || is_in_demand && preparing.is_some() {
-            until = until.max(env.now().max(prepared_by) + REQUEST_DEADLINE);
-        }
-        let offered = async {
-            let _turn = self.offers.acquire().await;
-            let mut failed = Vec::new();
-            while let Some(taker) = self.taker(name, &failed) {
-                let (began, _promise) =
-                    (env.now(), machines.moves.promise(name, taker.incarnation.id));
-                let is_there = tokio::select! {
-                    biased;
-                    () = self.stop.told.cancelled() => true,
-                    () = env.sleep_until(prepared_by) => true,
-                    is_there = prepare(local, name, &taker, prepared_by) => is_there,
-                    () = self.until_swamped(name, &taker, &failed) => continue,
-                };
-                if is_there {
-                    preparing = None;
-                    transfer(local, name, &taker, true).await;
-                }
-                failed.push(taker.incarnation.id);
-                // A machine that was put off is no fault of the taker's, and others should have their turn.
-                if !machines.owns(name) || machines.was_put_off(name, began) {
-                    break;
-                }
-            }
-        };
-        if env.now() < until && local.ranking().takers(name).next().is_some() {
-            tokio::select! {
-                biased;
-                () = self.offers_are_over.cancelled() => {}
-                _ = env.timeout_at(until, offered) => {}
-            }
-        }
-    }
-
-    /// Completes once a costly machine's `taker` is so busy that it would not be chosen.
-    async fn until_swamped(&self, name: &Name, taker: &Member, failed: &[IncarnationId]) {
-        loop {
-            self.local.env.sleep_coarsely(AWAKE_REPORT_EVERY).await;
-            if !self.candidates(name, failed).iter().any(|it| it.incarnation == taker.incarnation) {
-                return;
-            }
-        }
-    }
-
-    /// The takers of a machine that have not `failed`, best first. A host whose cores are nearly full
-    /// would never work off a moved guest's backlog, so it is left out while another has much more room.
-    fn candidates(&self, name: &Name, failed: &[IncarnationId]) -> Vec<Member> {
-        let mut takers = self.local.ranking().takers_of_a_move(name);
-        takers.retain(|it| !failed.contains(&it.incarnation.id));
-        if self.local.machines.is_costly_to_move(name) {
-            let ranking = self.local.ranking();
-            let able = takers
-                .iter()
-                .filter(|it| it.summary.condition.is_some() && ranking.fits_well(name, it));
-            let least = able.map(|it| cpu_of(&it.summary)).min().unwrap_or(100);
-            takers.retain(|it| !is_much_busier(&it.summary, least.max(100 - 2 * PRESSURE_GAP)));
-        }
-        takers
-    }
-
-    /// The best of those. In a rolling restart every other host is about to leave too, so one that has
-    /// restarted already comes first, for as long as it has less than its share.
-    fn taker(&self, name: &Name, failed: &[IncarnationId]) -> Option<Member> {
-        let (local, gossip, takers) =
-            (self.local, self.local.gossip(), self.candidates(name, failed));
-        if self.is_for_good || !local.machines.is_costly_to_move(name) {
-            return takers.into_iter().next();
-        }
-        let owns = |id| gossip.owned_by(id) as f64;
-        let slots = takers.iter().map(|it| it.summary.slots as f64).sum::<f64>();
-        let owned = takers.iter().map(|it| owns(it.incarnation.id)).sum::<f64>() + owns(local.id());
-        let fullness = |it: &Member| {
-            let id = it.incarnation.id;
-            (owns(id) + local.machines.moves.promised_to(id) as f64) / it.summary.slots as f64
-        };
-        let (restarted, ranking) = (gossip.newcomers(), local.ranking());
-        let suitable = takers.iter().filter(|it| {
-            restarted.contains(&it.incarnation.id)
-                && fullness(it) < owned / slots
-                && ranking.fits_well(name, it)
-        });
-        suitable.min_by(|a, b| fullness(a).total_cmp(&fullness(b))).or(takers.first()).cloned()
     }
 
     /// Ends a guest that has not paused, since it would die with its host and lose what it wrote to
@@ -463,7 +305,7 @@ impl Departure<'_> {
             let (now, unsaved) = (env.now(), machines.unsaved());
             let was_left = std::mem::replace(&mut left, machines.summary().machines);
             let is_starting = self.stages.lock().keys().any(|name| machines.is_starting(name));
-            if left < was_left || is_starting || !unsaved.is_empty() || self.awaits_takers() {
+            if left < was_left || is_starting || !unsaved.is_empty() || machines.awaits_takers() {
                 moved_at = now;
             }
             // The end of the lease frees saved machines too, so their releases are not worth a

@@ -4,7 +4,6 @@
 mod balance;
 mod drain;
 mod format;
-mod hand_over;
 mod leave;
 mod resign;
 mod restart;

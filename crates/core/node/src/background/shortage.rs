@@ -9,10 +9,9 @@ use std::sync::Arc;
 use roost_types::Name;
 use roost_types::tuning::{REQUEST_DEADLINE, TICK};
 
-use super::hand_over::hand_over;
 use crate::calls::{Answer, Command};
 use crate::local::LocalIncarnation;
-use crate::machine::{Preconditions, Sheddable};
+use crate::machine::{Outcome, Preconditions, Purpose, Sheddable};
 use crate::tuning::admission::MEMORY_SAMPLE_INTERVAL;
 
 pub async fn shed_when_short(local: Arc<LocalIncarnation>) {
@@ -53,11 +52,10 @@ async fn shed_one(local: &Arc<LocalIncarnation>) {
     }
 }
 
-/// Moves a machine to a host with room for its whole size, so that it does not by itself make that one short.
-async fn move_if_room(local: &Arc<LocalIncarnation>, name: &Name) {
-    let Some(taker) = local.ranking().other_with_room_for(name) else { return };
-    hand_over(local, name, &taker, || true).await;
-    local.env.sleep(MEMORY_SAMPLE_INTERVAL).await;
+async fn move_if_room(local: &LocalIncarnation, name: &Name) {
+    if local.machines.hand_over(name, Purpose::Shortage).await != Outcome::NoTaker {
+        local.env.sleep(MEMORY_SAMPLE_INTERVAL).await;
+    }
 }
 
 /// Suspends a machine as an exit would: in steps that fit, and without its guest's help if that is halted.

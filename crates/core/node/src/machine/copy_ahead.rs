@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use roost_types::Name;
 use roost_types::tuning::REQUEST_DEADLINE;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::status::CopyAhead;
 use super::table::Machines;
@@ -15,7 +16,7 @@ use crate::tuning::uploads::{MIN_LAST_COPY_PAGES, QUICK_ROUND};
 impl Machines {
     /// Returns once a running machine has little left to upload, or its uploads have stalled. Keep what
     /// it returns until the machine has moved.
-    pub async fn copy_ahead(&self, name: &Name) -> Option<impl Send + use<>> {
+    pub async fn copy_ahead(&self, name: &Name) -> Option<TaskTrackerToken> {
         let status = self.board(name).filter(|it| it.get().gate.is_some())?;
         let (mover, copy) = (self.movers.token(), Arc::new(CopyAhead::default()));
         *status.copy_ahead.lock() = Arc::downgrade(&copy);

@@ -3,16 +3,20 @@
 use std::time::Duration;
 
 use roost_types::Instant;
-use roost_types::tuning::{SHORT_PAUSE, TICK};
+use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE, TICK};
 
-use super::exit_plan::ExitPlan;
+use super::exit_plan::{ExitPlan, MoveTimes};
 use super::table::Machines;
+use crate::tuning::background::{HAND_OVER_FOR, HAND_OVER_IF_SIGNALLED_FOR};
 use crate::tuning::machine::FINISH_REQUESTS_FOR;
 
 impl Machines {
     /// Has this host's exit end `within` so long from now, unless it has a deadline already.
     pub fn plan_exit(&self, within: Duration) -> ExitPlan {
-        *self.inner.lock().exit_plan.get_or_insert(ExitPlan::new(self.env.now(), within))
+        let plan = ExitPlan::new(self.env.now(), within);
+        let plan = *self.inner.lock().exit_plan.get_or_insert(plan);
+        self.moves.has_less_time.notify_waiters();
+        plan
     }
 
     pub fn exit_plan(&self) -> Option<ExitPlan> {
@@ -29,11 +33,38 @@ impl Machines {
         }
     }
 
-    /// Gives requests no more than their usual time from `since`, whatever time the plan has for them.
-    pub fn hurry_requests(&self, since: Instant) {
-        if let Some(plan) = &mut self.inner.lock().exit_plan {
+    /// Has the exit wait for no taker, and gives requests no more than their usual time, whatever its plan says.
+    pub fn hurry_exit(&self) {
+        let inner = &mut *self.inner.lock();
+        if let Some((plan, since)) = inner.exit_plan.as_mut().zip(inner.vacating_since) {
             plan.requests_by = plan.requests_by.min(since + FINISH_REQUESTS_FOR);
         }
+        if !std::mem::replace(&mut inner.is_hurried, true) {
+            self.moves.has_less_time.notify_waiters();
+        }
+    }
+
+    /// The times of an exit's move. A machine in demand is offered for one call longer than it may wait,
+    /// however late it was `ready_to_offer`.
+    pub(super) fn exit_times(&self, ready_to_offer: Option<Instant>) -> MoveTimes {
+        let inner = self.inner.lock();
+        let (since, plan) = (inner.vacating_since.unwrap_or(self.env.now()), inner.exit_plan);
+        let planned = |stage: fn(ExitPlan) -> Instant| plan.map_or(MoveTimes::NEVER, stage);
+        let ready_by = plan.map_or(since + HAND_OVER_FOR, |it| it.prepared_by);
+        let last_offer = ready_to_offer.map_or(ready_by, |at| at.max(ready_by) + REQUEST_DEADLINE);
+        let taken_by = last_offer.max(since + HAND_OVER_FOR).min(planned(|it| it.offers_by));
+        match inner.is_hurried {
+            true => {
+                let taken_by = taken_by.min(since + HAND_OVER_IF_SIGNALLED_FOR);
+                MoveTimes { since, ready_by: since, taken_by, stops_by: since }
+            }
+            false => MoveTimes { since, ready_by, taken_by, stops_by: planned(|it| it.requests_by) },
+        }
+    }
+
+    /// Whether some machine stays only until its taker is ready for it.
+    pub fn awaits_takers(&self) -> bool {
+        self.env.now() < self.exit_times(None).ready_by && !self.moves.preparing.is_empty()
     }
 
     /// Brings forward the time `by` which a guest must have paused, if the plan needs that.

@@ -8,6 +8,7 @@
 //!
 //! A wake is in `owner/wake.rs`, a sleep in `owner/capture.rs`, and the claim that ends a failover
 //! in `takeover.rs`. `table` lists the actors, and `status` is what each shows to other tasks.
+//! A machine moves to another living host by `hand_over.rs`.
 //! A guest whose machine was taken from it is `superseded`, and becomes a checkpoint.
 //! A machine that nobody has asked for lately is `dormant`, and has no task.
 
@@ -24,11 +25,13 @@ mod dormant;
 mod exit_plan;
 mod exit_time;
 mod gate;
+mod hand_over;
 mod last_rules;
 mod log_writer;
 mod long_calls;
 mod mailbox;
 mod message;
+mod move_state;
 mod moves;
 mod observe;
 mod owner;
@@ -53,6 +56,7 @@ pub mod superseded;
 mod suspension;
 mod table;
 mod takeover;
+mod taker;
 mod transfer;
 mod volume_claim;
 
@@ -61,6 +65,7 @@ pub use exit_plan::ExitPlan;
 pub use gate::{Permit, Wake};
 pub(crate) use log_writer::checkpoints_of;
 pub(crate) use message::Preconditions;
+pub(crate) use move_state::{Outcome, Purpose};
 pub(crate) use ownership::ClaimWatch;
 pub(crate) use restorable::overtaken;
 pub(crate) use shortage::Sheddable;

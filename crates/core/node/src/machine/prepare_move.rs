@@ -2,11 +2,12 @@
 //!
 //! A move costs its taker a restore, and a guest that resumes without its pages or without a core keeps
 //! its requests waiting. So the machine runs on where it is until the taker has a place for that work, and
-//! has borrowed its pages. The taker keeps the place until the guest has started, and so sets the pace.
+//! has borrowed its pages. The taker keeps the place until the guest has caught up, and so sets the pace.
 //!
 //! All of this only fills a cache and keeps time. It needs no right to the machine, and may fail.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_store::Class;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
@@ -15,7 +16,9 @@ use roost_types::{Drivers, Instant, LogName, Name, Row};
 use super::moves::Expected;
 use super::table::Machines;
 use crate::calls::{Answer, Call};
-use crate::tuning::background::{KEEP_PLACE_FOR, MIN_BORROWED_BYTES};
+use crate::cpu::until_idle;
+use crate::tuning::admission::WORK_CHECK_INTERVAL;
+use crate::tuning::background::{HAND_OVER_FOR, KEEP_PLACE_FOR, MIN_BORROWED_BYTES};
 
 #[roost_types::boxed]
 impl Machines {
@@ -60,7 +63,7 @@ impl Machines {
         ready.map_or(Answer::Working, |()| Answer::Done)
     }
 
-    /// Waits for a place, borrows the machine's pages, and keeps the place until its guest has started.
+    /// Waits for a place, borrows the machine's pages, and keeps the place until its guest has caught up.
     async fn expect(self: Arc<Self>, name: Name, is_in_demand: bool, expected: Arc<Expected>) {
         let (env, _token) = (&self.env, self.moves.under_way.token());
         let row = self.gossip().get(&LogName::machine(&name));
@@ -86,28 +89,41 @@ impl Machines {
         };
         expected.is_ready.cancel();
         if place.is_some() && is_in_demand {
-            self.until_started(&name).await;
+            self.until_caught_up(&name).await;
         }
         self.moves.expected.lock().remove(&name);
     }
 
-    /// Waits for the machine to come, to be woken and to answer, unless one of those takes long.
-    async fn until_started(&self, name: &Name) {
-        if self.soon(|| self.has_state_of(name)).await {
-            self.board(name).inspect(|it| it.update(|it| it.note_demand(self.env.now())));
-            self.soon(|| self.is_starting(name) || self.is_running(name)).await;
-            self.soon(|| !self.is_starting(name)).await;
-            let gate = || self.status(name).and_then(|it| it.gate);
-            self.soon(|| !self.is_starting(name) && gate().is_none_or(|it| !it.is_in_use())).await;
+    /// Waits for the machine to come, to start and to work off the requests that have waited for it. Those
+    /// take longest when this host can least afford the next move, so only a request's whole time limits them.
+    async fn until_caught_up(&self, name: &Name) {
+        let env = &self.env;
+        self.within(REQUEST_DEADLINE, || self.board(name).is_some()).await;
+        self.await_arrival(name, env.now() + HAND_OVER_FOR).await;
+        let Some(board) = self.board(name).filter(|_| self.has_state_of(name)) else { return };
+        board.update(|it| it.note_demand(env.now()));
+        self.within(KEEP_PLACE_FOR, || self.is_starting(name) || self.is_running(name)).await;
+        self.within(REQUEST_DEADLINE, || !self.is_starting(name)).await;
+        let Some(gate) = board.get().gate else { return };
+        // A request may stay for reasons of its own, such as a long poll.
+        let sample = || Some((gate.guest.cpu_time().unwrap_or_default(), 0));
+        let answered = async {
+            // The requests that woke the guest have yet to enter.
+            env.sleep(SHORT_PAUSE).await;
+            self.within(REQUEST_DEADLINE, || !gate.is_in_use()).await;
+        };
+        tokio::select! {
+            biased;
+            () = answered => {}
+            () = until_idle(env, 2 * WORK_CHECK_INTERVAL, sample) => {}
         }
     }
 
-    async fn soon(&self, holds: impl Fn() -> bool + Send + Sync) -> bool {
-        let give_up_at = self.env.now() + KEEP_PLACE_FOR;
+    async fn within(&self, limit: Duration, holds: impl Fn() -> bool + Send + Sync) {
+        let give_up_at = self.env.now() + limit;
         while !holds() && self.env.now() < give_up_at {
             self.env.sleep(SHORT_PAUSE).await;
         }
-        holds()
     }
 
     /// Borrows the working set of another host's machine from that host, or all its memory.

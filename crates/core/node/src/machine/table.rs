@@ -98,6 +98,8 @@ pub(super) struct Inner {
     /// When this drain or this exit began.
     pub vacating_since: Option<Instant>,
     pub exit_plan: Option<ExitPlan>,
+    /// Whether the operator has told its exit to stop waiting.
+    pub is_hurried: bool,
     /// How many machines with unsaved state other hosts have taken since this one began to leave.
     taken_while_leaving: usize,
     /// How many machines have gone back since then, because a commit failed for good.
@@ -178,7 +180,7 @@ impl Machines {
             awake_caps: AwakeCaps::new(),
             checks: Checks::default(),
             shelf: Shelf::default(),
-            moves: Moves::default(),
+            moves: Moves::new(),
             handed_on: Recent::new(KEEP_PLACE_FOR),
             sample: Mutex::default(),
             slots: host.config.slots,

@@ -28,7 +28,7 @@ pub const SHARES_AT_ONCE: usize = 8;
 
 /// How many machines a host offers or releases at once. This bounds its calls: takers set the pace.
 pub const OFFERS_AT_ONCE: usize = 64;
-/// How long a taker keeps a place at each step: for the machine to come, to be asked for and to start.
+/// How long a taker keeps a place for a machine whose owner has stopped asking, or that no client asks for.
 pub const KEEP_PLACE_FOR: Duration = Duration::from_secs(2);
 /// A sleeping machine is expected to wake soon if it has just run so many times in close succession.
 pub const RUNS_IN_DEMAND: u8 = 2;

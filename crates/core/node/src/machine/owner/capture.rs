@@ -300,7 +300,7 @@ impl Owner<'_> {
         Ok((Capture::new(&self.spaces, guest, is_first), pause))
     }
 
-    fn has_waiting_request(&self) -> bool {
+    pub(super) fn has_waiting_request(&self) -> bool {
         self.context
             .mailbox
             .has(|it| it.command().is_none() && it.starts_guest() && !it.is_abandoned())

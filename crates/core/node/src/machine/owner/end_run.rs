@@ -6,7 +6,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
-use roost_types::{Code, Instant, LogName};
+use roost_types::{Code, IncarnationId, Instant, LogName};
 
 use super::capture::Uncaptured;
 use super::execute::{UNCHECKED, answer};
@@ -20,6 +20,7 @@ use crate::machine::message::Envelope;
 use crate::machine::phase::{End, EndStep, Next, Phase, SaveFor, SaveStep};
 use crate::tuning::machine::{IDLE_PAUSE_TIMEOUT, KILL_RETRY_PAUSE};
 use crate::tuning::routing::NETWORK_DELAY;
+use crate::tuning::uploads::QUICK_ROUND;
 
 /// What has become of the state that was to outlive a run.
 #[must_use]
@@ -71,15 +72,45 @@ impl Owner<'_> {
         // Answers that the guest has already given get out while its state is uploaded.
         self.settle();
         let uploading = Phase::Ending(End::Release, EndStep::AwaitingCommits);
-        match self.step(uploading, self.log_writer.commit(Edit::None)).await? {
+        let committed = async {
+            tokio::select! {
+                biased;
+                committed = self.log_writer.commit(Edit::None) => Some(committed),
+                () = self.until_outage() => None,
+            }
+        };
+        let Some(committed) = self.step(uploading, committed).await? else {
+            let why = format!("machine {} stays, since the bucket is away", self.context.name);
+            return Err(RouteError::Failed(Code::Unavailable.because(why)));
+        };
+        match committed {
             Ok(_) => Ok(RunEnd::Saved),
             Err(RouteError::Failed(_)) => Ok(RunEnd::Lost(Loss::Unsaved)),
             Err(refusal) => Err(refusal),
         }
     }
 
-    /// Saves the machine, and leaves it without an owner.
-    pub(super) async fn release(&mut self, by: Instant, reply: Reply<Report>) -> Step {
+    /// Completes if the bucket stops answering while somebody needs the machine. No release has been sent,
+    /// so it can be woken here from the state that is on its way, as after any sleep.
+    async fn until_outage(&self) {
+        let (machines, progress) = (&self.context.machines, &self.context.status.progress);
+        loop {
+            let moved_at = progress.moved_at();
+            self.env.sleep(QUICK_ROUND).await;
+            let may_stay = || self.env.now() < machines.exit_times(None).stops_by;
+            if (self.wake_at.is_some() || self.has_waiting_request())
+                && progress.moved_at() == moved_at
+                && !machines.is_bucket_answering().await
+                && progress.moved_at() == moved_at
+                && may_stay()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Saves the machine, and leaves it without an owner, for its `heir` if it has one.
+    pub(super) async fn release(&mut self, heir: Option<IncarnationId>, by: Instant, reply: Reply<Report>) -> Step {
         match self.end_run(&End::Release, Force::Never, by).await {
             Ok(RunEnd::Saved) => {}
             Ok(RunEnd::Lost(loss)) => return self.report_loss(loss, reply).await,
@@ -92,7 +123,6 @@ impl Owner<'_> {
         let is_suspended = self.is_suspended();
         self.stop_answering(Next::Release).await;
         let unseen_since = self.context.exposure.hand_on();
-        let heir = self.context.machines.moves.heir_of(&self.context.name);
         let release = Edit::Release { unseen_since, heir, is_suspended };
         let released = self.log_writer.commit(release).await;
         if heir.is_some() && !self.context.machines.is_draining() {

@@ -23,7 +23,9 @@ impl Owner<'_> {
             return Ok(Duration::ZERO);
         }
         let since = if let Guest::Running(run) = &self.guest { run.leaving_since } else { None };
-        let (env, waited) = (&machines.env, machines.waited_for_requests(since));
+        let env = &machines.env;
+        let for_operator = self.operators_wait().map_or(Duration::ZERO, |since| env.now() - since);
+        let waited = machines.waited_for_requests(since).max(for_operator);
         let (gate, began) = (&save.gate, env.now());
         let share = waited.div_duration_f64(FINISH_REQUESTS_FOR).min(1.0);
         let hold = HOLD_FOR_MOVE.start + (HOLD_FOR_MOVE.end - HOLD_FOR_MOVE.start).mul_f64(share);

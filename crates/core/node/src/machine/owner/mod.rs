@@ -142,6 +142,8 @@ struct Run {
     look_for_job_at: Instant,
     /// When a drain or an exit first tried to save it.
     leaving_since: Option<Instant>,
+    /// From the first to the last of the operator's latest calls to move it.
+    move_asked: Option<std::ops::Range<Instant>>,
     flushes: FlushSchedule,
     /// The rounds that have been staged for a move.
     move_stager: Option<Box<stager::Stager>>,
@@ -245,7 +247,7 @@ impl<'a> Owner<'a> {
             let is_extra = self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
             if is_extra || self.damaged_in == Some(self.ownership.epoch()) {
                 let by = self.env.now() + REQUEST_DEADLINE;
-                if Box::pin(self.release(by, tokio::sync::oneshot::channel().0)).await.is_break() {
+                if Box::pin(self.release(None, by, tokio::sync::oneshot::channel().0)).await.is_break() {
                     break;
                 }
                 self.settle();

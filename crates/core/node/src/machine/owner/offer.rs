@@ -8,14 +8,14 @@ use std::sync::{Arc, OnceLock};
 
 use roost_gossip::Member;
 use roost_types::tuning::REQUEST_DEADLINE;
-use roost_types::{Code, Epoch, IncarnationId, Instant, Name};
+use roost_types::{Code, Epoch, Instant, Name};
 
 use super::execute::answer;
-use super::{Owner, Step};
+use super::{Guest, Owner, Step};
 use crate::calls::{Answer, Call, Command, Report, RouteError};
 use crate::machine::log_writer::Reply;
+use crate::machine::move_state::Purpose;
 use crate::machine::table::Machines;
-use crate::ranking::Ranking;
 use crate::tuning::machine::{
     FAILED_OFFER_COUNTS_FOR, MOVE_REPEATED_WITHIN, OFFER_INTERVAL, OFFERS_BEFORE_BOOT,
 };
@@ -36,9 +36,10 @@ impl Owner<'_> {
         reply: Reply<Report>,
     ) -> Step {
         let (machines, name) = (self.context.machines.clone(), self.context.name.clone());
+        let heir = machines.moves.heir_of(&name);
         let is_operators = matches!(command, Command::Release { even_if_awake: true })
             && !machines.is_draining()
-            && machines.moves.heir_of(&name).is_none();
+            && heir.is_none();
         // A client repeats a call that got 502, and would take this one's success for that of the first.
         let is_repeat = self
             .failed_move_at
@@ -52,13 +53,35 @@ impl Owner<'_> {
             );
             return answer(reply, Err(RouteError::Failed(Code::EpochMismatch.because(why))));
         }
-        let heir = is_operators.then(|| best_other_taker(&machines, &name)).flatten();
-        let _promise = heir.map(|heir| machines.moves.promise(&name, heir));
-        self.release(by, reply).await?;
-        if is_operators && self.ownership.epoch() != epoch {
+        if !is_operators {
+            return self.release(heir, by, reply).await;
+        }
+        let (me, platform) = machines.with_ranking(|it| (it.me, it.describe(&name).1));
+        let heir = machines.choose_taker(&name, Purpose::Operator(platform), &[me]);
+        let _moving = machines.moves.under_way.token();
+        let since = self.operators_wait().unwrap_or(self.env.now());
+        self.note_operators_wish(since);
+        self.release(heir.map(|it| it.incarnation.id), by, reply).await?;
+        self.note_operators_wish(since);
+        if self.ownership.epoch() != epoch {
             self.failed_move_at = Some(self.env.now());
         }
         Continue(())
+    }
+
+    /// Since when the operator has kept asking for the running guest to move. One call is too short to wait
+    /// for a long request, so calls that follow each other closely share one wait.
+    pub(super) fn operators_wait(&self) -> Option<Instant> {
+        let Guest::Running(run) = &self.guest else { return None };
+        let asked = run.move_asked.as_ref()?;
+        (self.env.now() < asked.end + REQUEST_DEADLINE).then_some(asked.start)
+    }
+
+    /// Notes that the operator wants that now, and has done `since` then.
+    fn note_operators_wish(&mut self, since: Instant) {
+        if let Guest::Running(run) = &mut self.guest {
+            run.move_asked = Some(since..self.env.now());
+        }
     }
 
     /// Puts a wake off while a host that can resume the memory may yet take the machine.
@@ -86,16 +109,8 @@ impl Owner<'_> {
     }
 }
 
-fn best_other_taker(machines: &Machines, name: &Name) -> Option<IncarnationId> {
-    let (me, detector) = (machines.lease().incarnation().id, machines.detector());
-    let ranking = Ranking { me, gossip: machines.gossip(), detector: &detector, machines };
-    ranking.takers_of_a_move(name).into_iter().map(|it| it.incarnation.id).find(|&it| it != me)
-}
-
 fn takers(machines: &Machines, name: &Name) -> Vec<Member> {
-    let (me, detector) = (machines.lease().incarnation().id, machines.detector());
-    let ranking = Ranking { me, gossip: machines.gossip(), detector: &detector, machines };
-    ranking.takers_for_its_memory(name)
+    machines.with_ranking(|it| it.takers_for_its_memory(name))
 }
 
 /// Asks each taker in turn, until the machine has gone.

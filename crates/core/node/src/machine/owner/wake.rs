@@ -245,6 +245,7 @@ impl Owner<'_> {
             job,
             look_for_job_at: gate.opened,
             leaving_since: None,
+            move_asked: None,
             flushes: FlushSchedule::new(gate.opened, self.spaces.volume_writes()),
             work: None,
             crowded_out: CrowdedOut::of(&self.guest),
