@@ -10,7 +10,7 @@ A host that rides an outage out has a live lease, which was all that shedding as
 
 ## Fix
 
-A host sheds only while its renewals are on time, looks again just before it stops the guest, and waits for a minute after an outage. A move that is past that look when an outage begins still waits for its end.
+Shedding by pressure [is gone](P3298-machines-move-to-and-fro.md), and every move now [checks the bucket](P3291-drain-in-an-outage-stops-machines.md).
 
 ## Test
 

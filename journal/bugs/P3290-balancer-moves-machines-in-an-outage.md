@@ -1,6 +1,6 @@
 # P3290. Machines that are handed to a new host during an outage of the bucket are refused until it ends
 
-**State:** open
+**State:** fixed
 
 **Harm:** high
 
@@ -10,12 +10,11 @@
 
 `balance::run` asks only whether the lease is live, and not whether the bucket answers. A release that has begun cannot be given up.
 
-## What was tried
+## Fix
 
-No fix has been tried yet.
+Every move [checks that the bucket answers](../decisions/one-mover.md#an-outage) just before its release, and ends otherwise.
+A release that is sent in the first 200 ms of an outage, or just before it, is still in doubt until the bucket is back, as any write is.
 
-## Known issue
+## Test
 
-If a host has joined in the minute before an outage that the fleet rides out, the machines that are due to move to it get 503 until the bucket is back, against
-`ride-out`.
-`testing/blackbox/known-bugs/run P3290` shows it.
+`a_new_host_is_given_its_share_only_after_an_outage`.

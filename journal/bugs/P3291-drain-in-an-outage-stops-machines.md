@@ -1,6 +1,6 @@
 # P3291. A drain or a SIGTERM during an outage of the bucket stops the host's machines
 
-**State:** open
+**State:** fixed
 
 **Harm:** high
 
@@ -10,12 +10,11 @@
 
 `drain.rs` and `leave.rs` do not ask whether the bucket answers, and a release that has begun cannot be given up.
 
-## What was tried
+## Fix
 
-No fix has been tried yet.
+Every move [checks that the bucket answers](../decisions/one-mover.md#an-outage) before it stops a guest, and so does the release of a sleeper that an exit leaves behind. A move whose last upload meets an outage is given up.
+An exit stops waiting for the bucket at a second signal, or at half of `--exit-within-s`, since its guests would otherwise be ended unsaved.
 
-## Known issue
+## Tests
 
-If a host is drained or gets a SIGTERM in an outage that the fleet rides out, its running machines stop, and get 503 until the bucket is back. That is against `ride-out`.
-Restart no host in an outage.
-`testing/blackbox/known-bugs/run P3291` shows it.
+`a_host_that_is_told_to_exit_in_an_outage_serves_its_machines_until_that_has_ended`, `a_drain_that_an_outage_interrupts_is_given_up_and_made_again` and `a_move_in_an_outage_is_refused_and_its_machine_answers_on`.

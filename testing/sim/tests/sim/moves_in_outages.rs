@@ -30,7 +30,7 @@ fn a_new_host_is_given_its_share_only_after_an_outage() {
         let newcomer = world.add_host();
         world.pass_ms(3000).await;
         answers_through_an_outage(world, &entry, &names).await;
-        let has_some = || !owned_by(world, &names, &newcomer).is_empty();
+        let has_some = || names.iter().any(|name| is_on(world, name, &newcomer));
         assert!(world.until(seconds(90), has_some).await);
     });
 }
@@ -62,7 +62,7 @@ fn a_drain_that_an_outage_interrupts_is_given_up_and_made_again() {
         traffic(world, &others[..1], &names, seconds(5)).await;
         // This holds the move up once it has seen that the bucket answers.
         let request = crate::long_requests::enter(&owner, &names[0]).await.expect("all is well");
-        crate::long_requests::drain(world, &owner).await;
+        world.drain(&owner, true).await;
         world.pass_ms(1000).await;
         let end_request = async {
             world.pass_ms(100).await;
