@@ -217,13 +217,31 @@ fn a_leaving_host_whose_last_sleep_is_fenced_hands_it_over() {
     with_and_without_relays(8, hosts(3), async |world| {
         let name = &populate(world, "m", 1, 0).await[0];
         let (host, others) = owner_and_others(world, name);
-        let away = world.break_bucket(bucket(Some(&host), Symptom::Refused));
+        // A host that cannot even read the bucket stops no guest.
+        let unsaved = world.break_bucket(bucket(Some(&host), Symptom::NoLogWrites));
         let node = host.node().expect("it is up");
         let leaving = host.process.run(async move { node.shut_down().await });
         let (outcome, ()) = futures::join!(leaving, async {
             assert!(world.until(seconds(5), || world.guests().is_empty()).await);
-            let _cut =
-                world.setup.has_relays.then(|| split(world, std::slice::from_ref(&host), &others));
+            let away = keep_from_bucket(world, &host, Symptom::Refused);
+            await_lease_end(world, &host).await;
+            count_at(world, &others[0], name).await.expect("another host takes it");
+            drop((away, unsaved));
+        });
+        assert_eq!(outcome, Some(Ok(())));
+        assert_eq!(world.oracle().counted("guests set aside"), 1);
+    });
+}
+
+#[test]
+fn a_leaving_host_that_loses_its_lease_while_it_waits_for_the_bucket_hands_its_guest_over() {
+    with_and_without_relays(8, hosts(3), async |world| {
+        let name = &populate(world, "m", 1, 0).await[0];
+        let (host, others) = owner_and_others(world, name);
+        let away = keep_from_bucket(world, &host, Symptom::Refused);
+        let node = host.node().expect("it is up");
+        let leaving = host.process.run(async move { node.shut_down().await });
+        let (outcome, ()) = futures::join!(leaving, async {
             await_lease_end(world, &host).await;
             count_at(world, &others[0], name).await.expect("another host takes it");
             drop(away);

@@ -238,7 +238,8 @@ impl Departure<'_> {
         if self.leave_behind(name).await {
             return Stage::Begun;
         }
-        match local.machines.hand_over(name, Purpose::Exit { is_for_good: self.is_for_good }).await {
+        match local.machines.hand_over(name, Purpose::Exit { is_for_good: self.is_for_good }).await
+        {
             Outcome::PutOff => Stage::FinishingRequests,
             Outcome::BucketIsAway => Stage::AwaitingBucket,
             _ if local.lease.is_live() => Stage::Overdue,

@@ -58,7 +58,9 @@ impl Machines {
                 let taken_by = taken_by.min(since + HAND_OVER_IF_SIGNALLED_FOR);
                 MoveTimes { since, ready_by: since, taken_by, stops_by: since }
             }
-            false => MoveTimes { since, ready_by, taken_by, stops_by: planned(|it| it.requests_by) },
+            false => {
+                MoveTimes { since, ready_by, taken_by, stops_by: planned(|it| it.requests_by) }
+            }
         }
     }
 

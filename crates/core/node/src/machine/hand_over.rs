@@ -52,7 +52,8 @@ impl Machines {
     /// Whether the bucket answers just now. Renewals may be seconds apart, so this asks, but only once for
     /// all the moves of a moment.
     pub async fn is_bucket_answering(&self) -> bool {
-        let (env, lease, mut last) = (&self.env, self.lease(), self.moves.bucket_check.lock().await);
+        let (env, lease, mut last) =
+            (&self.env, self.lease(), self.moves.bucket_check.lock().await);
         let began = env.now();
         let is_renewed = || began < lease.renewed_at() + TICK;
         if !is_renewed() && last.is_none_or(|(at, _)| began >= at + TICK) {
@@ -95,6 +96,8 @@ struct Mover<'a> {
     copied_at: Option<(Instant, Instant)>,
     /// Whether the machine will be asked for at once, so that it is worth the longest wait for a taker.
     is_in_demand: bool,
+    /// The taker whose line it has left, and when.
+    left_line: Option<(Incarnation, Instant)>,
     preparing: Option<TaskTrackerToken>,
     shares_link: Option<TaskTrackerToken>,
     offer: Option<SemaphorePermit<'a>>,
@@ -108,6 +111,7 @@ impl<'a> Mover<'a> {
             name,
             purpose,
             copied_at: None,
+            left_line: None,
             is_in_demand: machines.is_running(name) || is_costly && machines.is_in_demand(name),
             preparing: is_costly.then(|| machines.moves.preparing.token()),
             shares_link: None,
@@ -158,12 +162,18 @@ impl<'a> Mover<'a> {
         match (step, taker) {
             (Step::Copy | Step::CopyAgain, _) => self.copy().await,
             (Step::Choose, _) => self.choose(failed).await,
-            (Step::Prepare, Some(taker)) => tokio::select! {
-                biased;
-                () = self.until_late(taker.id) => Event::TakerIsLate,
-                event = self.prepare(taker) => event,
-                event = self.watch(taker.id, failed) => event,
-            },
+            (Step::Prepare, Some(taker)) => {
+                let event = tokio::select! {
+                    biased;
+                    event = self.until_late(taker.id) => event,
+                    event = self.prepare(taker) => event,
+                    event = self.watch(taker.id, failed) => event,
+                };
+                if let Event::TakerIsSlow = event {
+                    self.left_line = Some((taker.clone(), self.machines.env.now()));
+                }
+                event
+            }
             (Step::CheckBucket, _) => self.check_bucket().await,
             (Step::Transfer, Some(taker)) => self.transfer(taker).await,
             (Step::Release, _) => self.release().await,
@@ -178,7 +188,8 @@ impl<'a> Mover<'a> {
         let is_due = match self.copied_at {
             Some((_, last)) => machines.env.now() > last + QUICK_ROUND,
             None => {
-                machines.is_running(name) && machines.choose_taker(name, self.purpose, &[]).is_some()
+                machines.is_running(name)
+                    && machines.choose_taker(name, self.purpose, &[]).is_some()
             }
         };
         if is_due && self.purpose.stops_guest() {
@@ -203,26 +214,47 @@ impl<'a> Mover<'a> {
         if self.purpose.is_exit() && self.offer.is_none() {
             self.offer = machines.moves.offers.acquire().await.ok();
         }
-        let taker = machines.choose_taker(name, self.purpose, failed).filter(|_| machines.owns(name));
-        taker.map_or(Event::NoTaker, |it| Event::Chosen(it.incarnation))
+        // A move that is short of time goes to the shortest line, even if that host has yet to restart.
+        let slow = self.left_line.as_ref().map(|it| &it.0);
+        let purpose = if slow.is_some() { Purpose::Drain } else { self.purpose };
+        let best = machines.choose_taker(name, purpose, failed).filter(|_| machines.owns(name));
+        let Some(best) = best.map(|it| it.incarnation) else { return Event::NoTaker };
+        let line = |it: &Incarnation| machines.moves.promised_to(it.id);
+        let is_as_good =
+            |it: &&Incarnation| line(it) <= line(&best) && self.is_candidate(it.id, failed);
+        Event::Chosen(slow.filter(is_as_good).unwrap_or(&best).clone())
     }
 
-    /// Completes when the move can wait no longer for `taker`. Moves that have waited in vain must not all
-    /// go at one moment. So after a third of the time, the rest is dealt out among those that are in line.
-    /// An exit's sleepers stop waiting then, so that there is time to offer them all.
-    async fn until_late(&self, taker: IncarnationId) {
+    fn is_candidate(&self, taker: IncarnationId, failed: &[IncarnationId]) -> bool {
+        let machines = self.machines;
+        let candidates = machines.with_ranking(|it| machines.candidates(it, self.name, failed));
+        candidates.iter().any(|it| it.incarnation.id == taker)
+    }
+
+    /// Completes when the move can wait no longer for `taker`.
+    ///
+    /// A drain or an exit has a limit on its time, and what a taker has not started by then would swamp it.
+    /// So after a third of the time its line is shortened from the end, at even intervals. Each machine that
+    /// leaves it has a sixth of the time to wait for another taker, and then goes unprepared. An exit's
+    /// sleepers stop waiting after that third, so that there is time to offer them all.
+    async fn until_late(&self, taker: IncarnationId) -> Event {
         let (machines, times) = (self.machines, self.times());
-        let after = |share: f64| {
-            let MoveTimes { since, ready_by, .. } = times();
-            since + (ready_by - since).mul_f64((1.0 + 2.0 * share) / 3.0)
-        };
-        machines.until_time(|| after(0.0)).await;
-        let share = match self.purpose {
-            Purpose::Exit { .. } if !self.is_in_demand => return,
-            purpose if purpose.vacates() => machines.moves.share_of_line(self.name, taker),
-            _ => 1.0,
-        };
-        machines.until_time(|| after(share)).await;
+        let sixths = |count: f64| (times().ready_by - times().since).mul_f64(count / 6.0);
+        let starts_soon = self.is_in_demand && machines.is_costly_to_move(self.name);
+        match self.left_line {
+            Some((_, at)) => machines.until_time(|| times().ready_by.min(at + sixths(1.0))).await,
+            None if self.purpose.vacates() && starts_soon => {
+                machines.until_time(|| times().since + sixths(2.0)).await;
+                let share = machines.moves.share_of_line(self.name, taker);
+                machines.until_time(|| times().since + sixths(2.0 + 3.0 * share)).await;
+                return Event::TakerIsSlow;
+            }
+            None if self.purpose.is_exit() => {
+                machines.until_time(|| times().since + sixths(2.0)).await;
+            }
+            None => machines.until_time(|| times().ready_by).await,
+        }
+        Event::TakerIsLate
     }
 
     async fn prepare(&self, taker: &Incarnation) -> Event {
@@ -244,8 +276,7 @@ impl<'a> Mover<'a> {
             if let Some(outcome) = self.interruption() {
                 return Event::Ended(outcome);
             }
-            let candidates = || machines.with_ranking(|it| machines.candidates(it, self.name, failed));
-            if self.purpose.vacates() && !candidates().iter().any(|it| it.incarnation.id == taker) {
+            if self.purpose.vacates() && !self.is_candidate(taker, failed) {
                 return Event::TakerIsSwamped;
             }
         }
@@ -290,7 +321,11 @@ impl<'a> Mover<'a> {
 
     /// A machine that was put off is no fault of its taker's, and other machines should have their turn.
     fn unless_put_off(&self, since: Instant, event: Event) -> Event {
-        if self.machines.was_put_off(self.name, since) { Event::Ended(Outcome::PutOff) } else { event }
+        if self.machines.was_put_off(self.name, since) {
+            Event::Ended(Outcome::PutOff)
+        } else {
+            event
+        }
     }
 
     async fn call(&self, taker: &Incarnation, call: Call) -> Result<Answer, RouteError> {

@@ -15,14 +15,19 @@ use roost_types::{Incarnation, IncarnationId, Platform};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Purpose {
     /// Its first choice is short of machines.
-    Balance { to: IncarnationId, even_if_awake: bool },
+    Balance {
+        to: IncarnationId,
+        even_if_awake: bool,
+    },
     /// This host is short of memory.
     Shortage,
     /// The operator has asked. The machine's memory needs this platform.
     Operator(Option<Platform>),
     Drain,
     /// This host is exiting, and will soon be back unless it had been drained.
-    Exit { is_for_good: bool },
+    Exit {
+        is_for_good: bool,
+    },
 }
 
 impl Purpose {
@@ -75,7 +80,9 @@ pub(super) enum Event {
     Chosen(Incarnation),
     /// No host is left to offer the machine to, or no time.
     NoTaker,
-    /// The taker was not ready in time.
+    /// The taker would not get through its line in time, so another may be better.
+    TakerIsSlow,
+    /// It was not ready in time.
     TakerIsLate,
     /// It has become so busy that it would not be chosen now.
     TakerIsSwamped,
@@ -137,7 +144,7 @@ impl Move {
             (Prepare, Event::Done) => CopyAgain,
             (Prepare, Event::TakerIsLate) if is_optional => Over(Outcome::Stayed),
             (Prepare, Event::TakerIsLate) | (CopyAgain, Event::Done) => CheckBucket,
-            (Prepare, Event::TakerIsSwamped) => {
+            (Prepare, Event::TakerIsSlow | Event::TakerIsSwamped) => {
                 self.taker = None;
                 Choose
             }

@@ -95,12 +95,12 @@ impl Moves {
         self.outgoing.lock().promised.iter().filter(|it| it.1 == taker).count()
     }
 
-    /// The share of those that is made up of the machine `name` and the ones ahead of it.
+    /// The share of those that is made up of the machine `name` and the ones behind it.
     pub(super) fn share_of_line(&self, name: &Name, taker: IncarnationId) -> f64 {
         let outgoing = self.outgoing.lock();
         let line = Vec::from_iter(outgoing.promised.iter().filter(|it| it.1 == taker));
-        let ahead = line.iter().position(|it| it.0 == *name);
-        ahead.map_or(1.0, |ahead| (ahead + 1) as f64 / line.len() as f64)
+        let behind = line.iter().rev().position(|it| it.0 == *name);
+        behind.map_or(1.0, |behind| (behind + 1) as f64 / line.len() as f64)
     }
 }
 

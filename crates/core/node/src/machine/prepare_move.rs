@@ -42,8 +42,8 @@ impl Machines {
         (self.dormant(name).is_none() && self.is_costly_to_move(name)).then(call)
     }
 
-    /// Answers that call once this host is ready for the machine. A call that runs out of time is made
-    /// again, and the machine keeps its turn.
+    /// Answers that call once this host is ready for the machine. Until then its owner is soon told to call
+    /// again, which shows that it still wants to. The machine keeps its turn.
     pub async fn prepare_for(
         self: &Arc<Self>,
         name: &Name,
@@ -59,7 +59,8 @@ impl Machines {
             });
             (expected.clone(), expected.calls.token())
         };
-        let ready = self.env.timeout_at(deadline, expected.is_ready.cancelled()).await;
+        let answer_by = deadline.min(self.env.now() + KEEP_PLACE_FOR / 2);
+        let ready = self.env.timeout_at(answer_by, expected.is_ready.cancelled()).await;
         ready.map_or(Answer::Working, |()| Answer::Done)
     }
 

@@ -32,7 +32,8 @@ impl Machines {
             Purpose::Shortage => ranking.other_with_room_for(name),
             Purpose::Operator(platform) => {
                 let memory_mib = ranking.describe(name).0.memory_mib;
-                let resumes = |it: &Member| !Fit::of(memory_mib, platform, &it.summary).loses_memory;
+                let resumes =
+                    |it: &Member| !Fit::of(memory_mib, platform, &it.summary).loses_memory;
                 ranking.takers(name).find(|it| is_open(it) && resumes(it))
             }
             Purpose::Drain | Purpose::Exit { .. } => {

@@ -110,7 +110,12 @@ impl Owner<'_> {
     }
 
     /// Saves the machine, and leaves it without an owner, for its `heir` if it has one.
-    pub(super) async fn release(&mut self, heir: Option<IncarnationId>, by: Instant, reply: Reply<Report>) -> Step {
+    pub(super) async fn release(
+        &mut self,
+        heir: Option<IncarnationId>,
+        by: Instant,
+        reply: Reply<Report>,
+    ) -> Step {
         match self.end_run(&End::Release, Force::Never, by).await {
             Ok(RunEnd::Saved) => {}
             Ok(RunEnd::Lost(loss)) => return self.report_loss(loss, reply).await,

@@ -247,7 +247,10 @@ impl<'a> Owner<'a> {
             let is_extra = self.context.slot.as_ref().is_some_and(|slot| slot.is_extra);
             if is_extra || self.damaged_in == Some(self.ownership.epoch()) {
                 let by = self.env.now() + REQUEST_DEADLINE;
-                if Box::pin(self.release(None, by, tokio::sync::oneshot::channel().0)).await.is_break() {
+                if Box::pin(self.release(None, by, tokio::sync::oneshot::channel().0))
+                    .await
+                    .is_break()
+                {
                     break;
                 }
                 self.settle();
