@@ -96,8 +96,6 @@ struct Mover<'a> {
     copied_at: Option<(Instant, Instant)>,
     /// Whether the machine will be asked for at once, so that it is worth the longest wait for a taker.
     is_in_demand: bool,
-    /// The taker whose line it has left, and when.
-    left_line: Option<(Incarnation, Instant)>,
     preparing: Option<TaskTrackerToken>,
     shares_link: Option<TaskTrackerToken>,
     offer: Option<SemaphorePermit<'a>>,
@@ -111,7 +109,6 @@ impl<'a> Mover<'a> {
             name,
             purpose,
             copied_at: None,
-            left_line: None,
             is_in_demand: machines.is_running(name) || is_costly && machines.is_in_demand(name),
             preparing: is_costly.then(|| machines.moves.preparing.token()),
             shares_link: None,
@@ -162,18 +159,12 @@ impl<'a> Mover<'a> {
         match (step, taker) {
             (Step::Copy | Step::CopyAgain, _) => self.copy().await,
             (Step::Choose, _) => self.choose(failed).await,
-            (Step::Prepare, Some(taker)) => {
-                let event = tokio::select! {
-                    biased;
-                    event = self.until_late(taker.id) => event,
-                    event = self.prepare(taker) => event,
-                    event = self.watch(taker.id, failed) => event,
-                };
-                if let Event::TakerIsSlow = event {
-                    self.left_line = Some((taker.clone(), self.machines.env.now()));
-                }
-                event
-            }
+            (Step::Prepare, Some(taker)) => tokio::select! {
+                biased;
+                () = self.until_late(taker.id) => Event::TakerIsLate,
+                event = self.prepare(taker) => event,
+                event = self.watch(taker.id, failed) => event,
+            },
             (Step::CheckBucket, _) => self.check_bucket().await,
             (Step::Transfer, Some(taker)) => self.transfer(taker).await,
             (Step::Release, _) => self.release().await,
@@ -214,15 +205,9 @@ impl<'a> Mover<'a> {
         if self.purpose.is_exit() && self.offer.is_none() {
             self.offer = machines.moves.offers.acquire().await.ok();
         }
-        // A move that is short of time goes to the shortest line, even if that host has yet to restart.
-        let slow = self.left_line.as_ref().map(|it| &it.0);
-        let purpose = if slow.is_some() { Purpose::Drain } else { self.purpose };
-        let best = machines.choose_taker(name, purpose, failed).filter(|_| machines.owns(name));
-        let Some(best) = best.map(|it| it.incarnation) else { return Event::NoTaker };
-        let line = |it: &Incarnation| machines.moves.promised_to(it.id);
-        let is_as_good =
-            |it: &&Incarnation| line(it) <= line(&best) && self.is_candidate(it.id, failed);
-        Event::Chosen(slow.filter(is_as_good).unwrap_or(&best).clone())
+        let taker =
+            machines.choose_taker(name, self.purpose, failed).filter(|_| machines.owns(name));
+        taker.map_or(Event::NoTaker, |it| Event::Chosen(it.incarnation))
     }
 
     fn is_candidate(&self, taker: IncarnationId, failed: &[IncarnationId]) -> bool {
@@ -233,28 +218,22 @@ impl<'a> Mover<'a> {
 
     /// Completes when the move can wait no longer for `taker`.
     ///
-    /// A drain or an exit has a limit on its time, and what a taker has not started by then would swamp it.
-    /// So after a third of the time its line is shortened from the end, at even intervals. Each machine that
-    /// leaves it has a sixth of the time to wait for another taker, and then goes unprepared. An exit's
-    /// sleepers stop waiting after that third, so that there is time to offer them all.
-    async fn until_late(&self, taker: IncarnationId) -> Event {
+    /// Moves that have waited in vain must not all go at one moment. So after a third of the time, the rest
+    /// is dealt out among those that are in line, from the last, which the taker is least likely to have begun.
+    /// An exit's sleepers stop waiting after that third, so that there is time to offer them all.
+    async fn until_late(&self, taker: IncarnationId) {
         let (machines, times) = (self.machines, self.times());
-        let sixths = |count: f64| (times().ready_by - times().since).mul_f64(count / 6.0);
-        let starts_soon = self.is_in_demand && machines.is_costly_to_move(self.name);
-        match self.left_line {
-            Some((_, at)) => machines.until_time(|| times().ready_by.min(at + sixths(1.0))).await,
-            None if self.purpose.vacates() && starts_soon => {
-                machines.until_time(|| times().since + sixths(2.0)).await;
-                let share = machines.moves.share_of_line(self.name, taker);
-                machines.until_time(|| times().since + sixths(2.0 + 3.0 * share)).await;
-                return Event::TakerIsSlow;
-            }
-            None if self.purpose.is_exit() => {
-                machines.until_time(|| times().since + sixths(2.0)).await;
-            }
-            None => machines.until_time(|| times().ready_by).await,
-        }
-        Event::TakerIsLate
+        let after = |share: f64| {
+            let MoveTimes { since, ready_by, .. } = times();
+            since + (ready_by - since).mul_f64((1.0 + 2.0 * share) / 3.0)
+        };
+        machines.until_time(|| after(0.0)).await;
+        let share = match self.purpose {
+            Purpose::Exit { .. } if !self.is_in_demand => return,
+            purpose if purpose.vacates() => machines.moves.share_of_line(self.name, taker),
+            _ => 1.0,
+        };
+        machines.until_time(|| after(share)).await;
     }
 
     async fn prepare(&self, taker: &Incarnation) -> Event {

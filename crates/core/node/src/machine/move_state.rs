@@ -80,9 +80,7 @@ pub(super) enum Event {
     Chosen(Incarnation),
     /// No host is left to offer the machine to, or no time.
     NoTaker,
-    /// The taker would not get through its line in time, so another may be better.
-    TakerIsSlow,
-    /// It was not ready in time.
+    /// The taker was not ready in time.
     TakerIsLate,
     /// It has become so busy that it would not be chosen now.
     TakerIsSwamped,
@@ -144,7 +142,7 @@ impl Move {
             (Prepare, Event::Done) => CopyAgain,
             (Prepare, Event::TakerIsLate) if is_optional => Over(Outcome::Stayed),
             (Prepare, Event::TakerIsLate) | (CopyAgain, Event::Done) => CheckBucket,
-            (Prepare, Event::TakerIsSlow | Event::TakerIsSwamped) => {
+            (Prepare, Event::TakerIsSwamped) => {
                 self.taker = None;
                 Choose
             }

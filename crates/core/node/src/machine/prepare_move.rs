@@ -66,7 +66,7 @@ impl Machines {
 
     /// Waits for a place, borrows the machine's pages, and keeps the place until its guest has caught up.
     async fn expect(self: Arc<Self>, name: Name, is_in_demand: bool, expected: Arc<Expected>) {
-        let (env, _token) = (&self.env, self.moves.under_way.token());
+        let (env, token) = (&self.env, self.moves.under_way.token());
         let row = self.gossip().get(&LogName::machine(&name));
         let needs =
             row.as_ref().and_then(Row::machine).map_or(Drivers::NONE, |it| it.settings.needs());
@@ -89,23 +89,30 @@ impl Machines {
             () = unwanted => None,
         };
         expected.is_ready.cancel();
-        if place.is_some() && is_in_demand {
-            self.until_caught_up(&name).await;
-        }
+        let took = match place {
+            Some(_) if is_in_demand => self.until_caught_up(&name).await,
+            _ => None,
+        };
         self.moves.expected.lock().remove(&name);
+        drop(token);
+        if let Some(took) = took {
+            env.sleep(rest_after(took, self.host.cpu.pressure())).await;
+        }
     }
 
     /// Waits for the machine to come, to start and to work off the requests that have waited for it. Those
     /// take longest when this host can least afford the next move, so only a request's whole time limits them.
-    async fn until_caught_up(&self, name: &Name) {
+    /// Returns how long the guest took for that, if it was asked for.
+    async fn until_caught_up(&self, name: &Name) -> Option<Duration> {
         let env = &self.env;
         self.within(REQUEST_DEADLINE, || self.board(name).is_some()).await;
         self.await_arrival(name, env.now() + HAND_OVER_FOR).await;
-        let Some(board) = self.board(name).filter(|_| self.has_state_of(name)) else { return };
+        let board = self.board(name).filter(|_| self.has_state_of(name))?;
         board.update(|it| it.note_demand(env.now()));
         self.within(KEEP_PLACE_FOR, || self.is_starting(name) || self.is_running(name)).await;
+        let began = env.now();
         self.within(REQUEST_DEADLINE, || !self.is_starting(name)).await;
-        let Some(gate) = board.get().gate else { return };
+        let gate = board.get().gate?;
         // A request may stay for reasons of its own, such as a long poll.
         let sample = || Some((gate.guest.cpu_time().unwrap_or_default(), 0));
         let answered = async {
@@ -118,6 +125,7 @@ impl Machines {
             () = answered => {}
             () = until_idle(env, 2 * WORK_CHECK_INTERVAL, sample) => {}
         }
+        Some(env.now() - began)
     }
 
     async fn within(&self, limit: Duration, holds: impl Fn() -> bool + Send + Sync) {
@@ -137,5 +145,22 @@ impl Machines {
         chunks.borrow(&saved.devices, lender, false).await?;
         chunks.borrow(&saved.disk, lender, false).await?;
         chunks.borrow(saved.latest_memory(), lender, wants_all).await
+    }
+}
+
+/// How long a taker keeps its place after a guest that `took` so long to catch up. A new emulator pays again
+/// for each other kind of request, and for its first sleep. That work comes later, and has only the spare CPU.
+fn rest_after(took: Duration, pressure: f32) -> Duration {
+    took.mul_f32(2.0 * pressure / (1.0 - pressure).max(0.1)).min(REQUEST_DEADLINE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_taker_rests_between_two_moves() {
+        let rests = [0.0, 0.5, 1.0].map(|pressure| rest_after(Duration::from_secs(1), pressure));
+        assert_eq!(rests, [Duration::ZERO, Duration::from_secs(2), REQUEST_DEADLINE]);
     }
 }
