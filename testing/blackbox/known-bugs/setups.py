@@ -3,14 +3,11 @@
 import http.client
 import json
 import os
-import socket
-import struct
-import subprocess
 import threading
 from concurrent.futures import Future
 from contextlib import contextmanager
 
-from rig import BUCKET, PORT, TOKEN, given, in_parallel, until
+from rig import PORT, TOKEN, given, in_parallel, until
 
 # With CONTROL=1 a test that reads this leaves its trigger out, and should then say "held".
 TRIGGER = not os.environ.get("CONTROL")
@@ -73,19 +70,6 @@ def ask(fleet, path, to="m", **options):
     return fleet.call("GET", path, to=to, **options)
 
 
-def send_only(fleet, method, path):
-    """Sends the server a request, and returns its socket."""
-    client = socket.create_connection((fleet.ip(0), PORT))
-    lines = [f"{method} {path} HTTP/1.1", "Host: m.localhost", f"Roost-Token: {TOKEN}", "Content-Length: 0", "", ""]
-    client.sendall("\r\n".join(lines).encode())
-    return client
-
-
-def reset(client):
-    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    client.close()
-
-
 class Events:
     """An event stream of the API. Nothing is read from it but what is asked for."""
 
@@ -122,14 +106,6 @@ def count_output(process, on_piece=lambda size: None):
     except RoostError as error:
         return size, repr(error)
     return size, "no error"
-
-
-def use_private_address(fleet):
-    """Gives the one host that is still to start a private address, and returns another for a client."""
-    for address in "10.9.0.1", "10.9.0.2":
-        subprocess.run(["ip", "address", "add", address, "dev", "lo"], check=True)
-    fleet.ip = lambda host: BUCKET if host == "bucket" else "10.9.0.1"
-    return "10.9.0.2"
 
 
 def start_in_zone(fleet, host):

@@ -5,6 +5,7 @@ use std::ops::ControlFlow::Continue;
 use roost_fence::record::Record;
 use roost_types::Code;
 
+use super::capture::Uncaptured;
 use super::roll_back::Loss;
 use super::{Guest, Owner, Step, machine_of};
 use crate::calls::{Command, Detail, ForkCleanup, Priority, Report, RouteError, Timeout};
@@ -27,8 +28,8 @@ impl Owner<'_> {
         envelope: Envelope,
         reply: Reply<Report>,
     ) -> Step {
-        if let Err(refusal) = self.prepare_for(&command, &envelope).await {
-            return answer(reply, Err(refusal));
+        if let Err(why) = self.prepare_for(&command, &envelope).await {
+            return self.fail_to_save(why, reply).await;
         }
         if let Some(end) = End::of(&command) {
             return self.end_guest(end, command, envelope, reply).await;
@@ -109,10 +110,10 @@ impl Owner<'_> {
         &mut self,
         command: &Command,
         envelope: &Envelope,
-    ) -> Result<(), RouteError> {
+    ) -> Result<(), Uncaptured> {
         self.fence_volume_for(command, envelope).await?;
         self.hold_volume_for(command, envelope).await?;
-        self.wake_to_sync(command, envelope).await
+        self.sync_sleeper(command, envelope).await
     }
 
     fn edit_for(&mut self, update: Box<roost_types::Update>) -> Edit {
