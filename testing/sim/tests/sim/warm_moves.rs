@@ -63,3 +63,33 @@ fn a_busy_machine_that_the_operator_moves_does_not_come_straight_back() {
         }
     });
 }
+
+/// P1861. Each release takes 3 s here, as it may on a busy host. The taker once kept its place for only 2.
+#[test]
+fn a_taker_with_one_core_lets_no_guest_stop_until_the_one_before_has_started() {
+    let hardware = Some(roost_sim::Hardware { computers: 2, cores: 1, bucket_servers: 64 });
+    scenario_times(3, Setup { hardware, has_linux_guests: true, ..hosts(2) }, async |world| {
+        let (owner, taker) = (&world.hosts()[0], &world.hosts()[1]);
+        let (image, names) = (name("base"), ["a", "b", "c", "d"].map(name));
+        let small = Settings { memory_mib: 8, disk_mib: 8, ..Settings::default() };
+        let settings = Settings { image, idle_timeout_ms: 0, ..small };
+        world.make_image(&settings.image, settings.shape()).await;
+        world.drain(taker, true).await;
+        world.pass_ms(2000).await;
+        for machine in &names {
+            let create = Ask::Create { settings: settings.clone(), is_named: true };
+            world.call(create.of(machine)).await.expect("all is well");
+            count(world, machine).await.expect("all is well");
+        }
+        world.drain(taker, false).await;
+        world.pass_ms(3000).await;
+        assert_eq!((owned_by(world, &names, owner).len(), world.guests().len()), (4, 4));
+
+        let slow = bucket(Some(owner), roost_sim::Symptom::Delayed(1500, 0));
+        let _slow = world.break_bucket(roost_sim::BucketFault { spares_leases: true, ..slow });
+        world.drain(owner, true).await;
+        assert!(!world.until(seconds(14), || world.guests().len() < 3).await, "two had stopped");
+        assert!(names.iter().any(|it| is_on(world, it, taker)), "none has moved");
+        assert!(world.until(seconds(40), || names.iter().all(|it| is_on(world, it, taker))).await);
+    });
+}
