@@ -106,14 +106,10 @@ pub async fn call_guest(
             Content::Whole(body)
         }
         None => {
-            let rest = ResponseStream {
-                env: env.clone(),
-                permit,
-                kind,
-                connection: Some(connection),
-                delivery,
-                has_ended: false,
-            };
+            let (env, connection) = (env.clone(), Some(connection));
+            let (has_ended, is_commands) = (false, agent::reads_command(request));
+            let rest =
+                ResponseStream { env, permit, kind, connection, delivery, has_ended, is_commands };
             Content::Stream(stream::try_unfold(rest, ResponseStream::next).boxed())
         }
     };
@@ -323,12 +319,19 @@ struct ResponseStream {
     /// Whether the response has ended ahead of the request's body, or of its own confirmation.
     has_ended: bool,
     delivery: Option<Delivery>,
+    /// Whether it is a command's output.
+    is_commands: bool,
 }
 
 impl Drop for ResponseStream {
     fn drop(&mut self) {
-        if let Some((delivery, connection)) = self.delivery.as_ref().zip(self.connection.as_mut()) {
-            delivery.abandon(connection);
+        let Some(mut connection) = self.connection.take() else { return };
+        self.delivery.iter().for_each(|it| it.abandon(&mut connection));
+        // A command's wait for its reader begins when this closes, and in an outage no reader can come back.
+        if self.is_commands
+            && let Some(outage) = self.permit.rest_of_outage()
+        {
+            self.env.spawn(outage.map(move |()| drop(connection)));
         }
     }
 }
