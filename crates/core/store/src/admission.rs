@@ -55,6 +55,11 @@ impl Admission {
         permit
     }
 
+    /// Has the next attempt queue for room on the link again.
+    pub fn queue_again(&mut self) {
+        self.room = None;
+    }
+
     /// Gives up the room of a transfer that the store has turned away, which says nothing of the link.
     pub fn leave_link(&mut self) {
         if let Some(mut room) = self.room.take() {

@@ -348,6 +348,12 @@ impl Bucket {
             {
                 doubt = Some(error.clone());
                 if call.work() == Some(Work::Upload) {
+                    // The link may have narrowed under many uploads, whose repeats would time out together too.
+                    let has_timed_out = self.env.now() >= sent + call.timeout(0, 0);
+                    if has_timed_out && !self.outage.may_have_begun() {
+                        self.limiter.record_upload_timeout();
+                        admission.queue_again();
+                    }
                     self.await_any_answer(sent + call.timeout(0, 0)).await;
                 }
             }

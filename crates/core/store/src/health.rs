@@ -84,6 +84,11 @@ impl Outage {
         self.ended.notify_waiters();
     }
 
+    /// Whether the last lease call had no answer.
+    pub fn may_have_begun(&self) -> bool {
+        self.unanswered.load(Relaxed) > 0
+    }
+
     /// Completes when an outage next ends.
     pub fn ended(&self) -> Notified<'_> {
         self.ended.notified()

@@ -121,6 +121,11 @@ impl ConcurrencyLimit {
         self.count_limit = self.count_limit.max(count as f64);
     }
 
+    /// Forgets how far the limit has risen. Slow work alone would take many rounds to undo that.
+    pub fn start_over(&mut self) {
+        self.limit = self.limit.min(self.bounds.initial as f64);
+    }
+
     pub fn end_pause(&mut self) {
         self.link.end_pause();
         self.admit();

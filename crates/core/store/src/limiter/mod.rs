@@ -356,6 +356,11 @@ impl Limiter {
         }
     }
 
+    /// Records that a large upload has timed out, though the bucket answers the lease's calls.
+    pub(crate) fn record_upload_timeout(&self) {
+        self.0.state.lock().work[Work::Upload as usize].start_over();
+    }
+
     /// Records the latency of a small read or write, which shows how distant the bucket is.
     pub(crate) fn record_latency(&self, is_write: bool, latency: Duration) {
         let (mut state, now) = self.lock();
