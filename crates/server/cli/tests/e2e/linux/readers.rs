@@ -105,7 +105,9 @@ async fn polls_take_nothing_from_a_reader_that_is_away_and_a_sleep_nothing_from_
     let (away, start) = Events::run(&client, "?reader=7", command).await;
     let poll = || json_of(&client, process(Method::GET, &start["pid"], "/output?reader=7"));
     drop(away);
-    futures::future::join_all([0; 80].map(|_| poll())).await;
+    for _ in 0..20 {
+        tokio::join!(poll(), poll(), poll(), poll());
+    }
     lab.sh("vole", "touch go").await;
     until_held_up(&client, &[&start["pid"]]).await;
     let call = format!("processes/{}/output?reader=7", start["pid"]);
