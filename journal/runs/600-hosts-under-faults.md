@@ -38,3 +38,55 @@ The slow computer comes first, so that its answer survives whatever follows. The
   The computers that their own hypervisors slow are the other test of question 1, and the report names them.
 - The rolling restart takes a quarter of the hosts, 30 at a time. It begins while the lost zone is still being refilled, and waits for `settled` for only 45 s. So it is harsher than [the guide's](../../docs/guide/upgrading.md).
 - The guests are probes. No Linux guest is run.
+
+## What it showed
+
+It ran once, on 10 January 2027 from 22:42 to 22:59 UTC, on `f7227ca4` with test hooks. That build has the new queue for guests and no shedding, but not [the one mover](../decisions/one-mover.md). [The whole report](scale/600-hosts-under-faults.txt) is kept.
+The computers were virtual and uneven: their hypervisors withheld 6 to 9% of the time at the median, and 57 to 72% at worst. Tunnels between them took a tenth of the hosts' cores. So no figure compares with one from a quiet computer.
+
+**None of 36.7 million answers was wrong,** and 1,863 were undecided. Every volume was read back whole. No living host lost a guest or its lease.
+
+| | Answer | Good |
+| --- | --- | --- |
+| 1 | No state was lost, with half or nine tenths withheld. The hosts resigned, and peers dialled them 0 and 10,273 times. | yes |
+| 2 | Other machines' wakes kept their p99, at 229 and 156 ms. With half withheld its own machines had left in 14 s. With nine tenths they waited until the fault ended: 29 s at p99, ten requests were never served, and nine refusals took 10 to 20 s. | in part |
+| 3 | 7.5 s, with 2.9 listings for each write. None was unserved. | no |
+| 4 | Three did. | nearly |
+| 5 | 388 MB on the median computer, and 573 MB at most. In the rolling restart one took 667 MB. | no |
+| 6 | Half in 20 s, 90% in 34 s, and the last in 56 s. | no |
+| 7 | None was unserved, the p99 of all requests was 418 ms, and no state was lost. But machines that moved had a p99 of 8.9 s. Two of the 150 hosts were not ready again when the phase ended. | in part |
+
+## Where the time went
+
+Waits are in ms. The shares are of the hosts' computers during each fault, and include the tunnels.
+
+| | No fault | Half withheld | Nine tenths | Zone lost | Restart |
+| --- | --- | --- | --- | --- | --- |
+| All requests: p50, p90 | 7.6, 38 | 9.2, 48 | 8.7, 37 | 12, 123 | 11, 76 |
+| … p99, last | 156, 852 | 205, 6,820 | 541, never | 1,250, 14,940 | 418, 26,740 |
+| Harmed machines on new hosts: p50, p90, last | | 328, 4,060, 6,820 | 13,370, 24,640, never | 385, 3,470, 13,110 | 143, 721, 26,740 |
+| Computing | 11% | 13% | 14% | 24% | 23% |
+| In the kernel, which is mostly sending | 18% | 19% | 19% | 28% | 21% |
+| On disk | 0% | 0% | 0% | 0% | 0% |
+| Withheld by a hypervisor | 10% | 13% | 11% | 10% | 10% |
+| Idle | 61% | 56% | 56% | 38% | 45% |
+| The hosts' own CPU for a request | 2.1 | 2.4 | 2.7 | 3.4 | 3.9 |
+
+| Seconds until so many had finished | Half | 90% | The last | Why it was last |
+| --- | --- | --- | --- | --- |
+| Generators had made their machines | 282 | 297 | 303 | |
+| The slow computer's 24,031 machines had left | 12 | 14 | 14 | |
+| The zone's 200 hosts were ready again | 20 | 34 | 56 | Its computer had 30% withheld, and copied six replicas at once. |
+| 150 hosts had exited after SIGTERM | 9 | 16.5 | 30 | Its computer had 35% withheld. |
+
+**The limit.** A wake takes two round trips, of at least 2 ms each here, and 1.7 ms for the restore and the answer. That is 5.7 ms, and the typical wake took 9.2.
+A failover needs about 2 s to notice the silence, and then six calls to the bucket at 50 ms: 2.3 s, where the p99 was 7.5.
+
+**The tail with no fault is the computers'.** The wake itself had a p99 of 14 ms, and the whole request 160. Of the 57 wakes over 500 ms, half entered and two fifths ended on the one computer that had 57% of its time withheld.
+
+## Leads
+
+- A host that gets a tenth of its time keeps its lease, as it must, but cannot hand 4,000 machines over in 30 s. Its deadlines also ran late.
+- In the restart a tenth of the warm wakes took over 100 ms in the wake itself, where 2 ms is usual, though the cores were 45% idle. What they waited for is not known.
+- A host that is copying the replica, or has just done so, passes 400 MB. The largest in the lost zone's phase had no machine yet.
+- Calls for takeovers took 49 to 99 ms, and spent no time in the hosts' queues for the bucket. So the 5 s over the limit are the pace of takeovers, or the search for a taker. That was not traced.
