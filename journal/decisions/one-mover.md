@@ -40,9 +40,10 @@ Each row is one rolling restart of `scripts/bench --parents 4 --heap-mb 16`, on 
 | the same | 36; 51% | 181 s | 139 of 7,500 | 0.25; 6 s | 20 |
 | and what a taker cannot start in time goes to the shortest line (`16353665`) | 36; 57% | 203 s | 1,736 of 8,603 | 1.8 s | 59 |
 | **by completion, with a rest after each move,** and the guests' new queue | 36; 63% | 170 s | 401 of 7,208 | 0.38; 16 s | 25 |
+| the same, waiting for `settled` | 36; 68% | 165 s | none of 6,997 | 0.08; 0.9 s, and a p99 of 11 s | 30 |
 
 - **I had guessed that a move costs its taker 1 s.** Its first request takes 0.5 to 1.2 s on a quiet core. But the guest's first command and first edit cost as much again or more, and come up to 15 s later.
   Takers that had accepted four machines in 7 s, each of which had caught up, were swamped 10 s later. So a taker now rests after each move, for longer the busier it is. That was not timed by itself.
 - **Sending the overflow to other hosts failed.** They had yet to restart, grew to 19 machines, and one resigned as slow. To swamp the restarted host harms fewer machines.
-- **What stands in the way is CPU.** Five hosts carry six hosts' load, so 63% becomes 76%. An exit then adds 14 new emulators in 30 s, at an inferred 2 to 3 s each, mostly on one core. No order of moves fits that.
-  It needs a cheaper cold emulator, or an exit that may take longer than 30 s.
+- **What stands in the way is CPU.** Five hosts carry six hosts' load, so 63% becomes 76%. An exit then adds 14 new emulators in 30 s, at an inferred 2 to 3 s each, mostly on one core. That leaves no slack when the computer is slow.
+  More would need a cheaper cold emulator, or an exit that may take longer than 30 s.
