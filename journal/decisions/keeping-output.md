@@ -28,7 +28,7 @@ A guest keeps its agent until it reboots, which may be months away. So wherever 
 
 ## What it gained
 
-The guests were emulated, the computer was busy, and each case ran once. All the guests had the agent from before these changes. The figures from before are those of the bugs' reports.
+The guests were emulated, the computer was busy, and each figure is from one run with the new agent. The first three cases gave the same with the agent from before these changes. The figures from before are those of the bugs' reports.
 
 | Case | Before | After |
 | --- | --- | --- |
