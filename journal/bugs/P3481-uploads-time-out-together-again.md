@@ -21,3 +21,6 @@ To queue again alone changed nothing: a slow upload lowers the limit only by its
 ## Test
 
 That test.
+
+In the simulator, the first commit after the fall now comes after 28 s and not 115 or 141, in its first two schedules. The last comes after 93 and 112 s, where it took 159 and over 180.
+Flushes are still late, which is [L1063](L1063-sudden-narrowing-makes-a-flush-late.md).
