@@ -158,7 +158,9 @@ impl Qemu {
             if installed.current_version().await.map_err(io::Error::other)? != config.qemu {
                 return Err(io::Error::other("QEMU has just been upgraded"));
             }
-            if let [only] = qmp.processor_threads().await?[..] {
+            if crate::platform::cores() > 1
+                && let [only] = qmp.processor_threads().await?[..]
+            {
                 files.pinning.processor.get_or_init(|| only);
                 if let Some(main_loop) = Pid::from_raw(pid as i32).filter(|_| !config.under_kvm) {
                     // Where this is not allowed, the guest only takes more CPU time.
