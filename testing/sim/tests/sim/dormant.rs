@@ -1,8 +1,8 @@
 //! A machine that has slept for long has no task, and is its host's all the same.
 
 use futures::future::join_all;
-use roost_node::MachineState;
-use roost_sim::{Ask, BucketFault, Host, Symptom, Work, World, name};
+use roost_node::{HostStatus, MachineState};
+use roost_sim::{Ask, BucketFault, Host, Symptom, Trouble, Work, World, name};
 use roost_types::{Epoch, LogName};
 
 use crate::script::*;
@@ -77,6 +77,33 @@ fn a_host_whose_lease_was_ended_keeps_its_dormant_machines_except_one_that_was_t
         count_at(world, &host, &names[0]).await.expect("its new owner answers");
         await_dormant(world, 30).await;
         world.settle(true).await;
+    });
+}
+
+/// P3501.
+#[test]
+fn a_host_that_resigns_starts_no_actor_to_save_a_dormant_machine() {
+    scenario(hosts(3), async |world| {
+        let busy = populate(world, "busy", 1, 0).await;
+        let (guest, _busy) = (world.guests().remove(0), world.trouble(Trouble::Guest));
+        let names = populate(world, "m", 30, 100).await;
+        await_dormant(world, 30).await;
+        let (host, others) = owner_and_others(world, &busy[0]);
+        let (node, sleepers) = (host.node().expect("it has started"), dormant(&host));
+        assert!(sleepers > 0);
+        // The guest keeps the host at its saves for long enough to be seen there.
+        guest.keep_busy(seconds(15));
+        let _cut = split(world, std::slice::from_ref(&host), &others);
+        let stands_aside = || {
+            node.hosts().iter().any(|it| it.name == host.name && it.status == HostStatus::Draining)
+        };
+        assert!(world.until(seconds(10), stands_aside).await);
+        world.pass_ms(300).await;
+        assert_eq!(dormant(&host), sleepers);
+        assert!(world.until(seconds(30), || leases_given_up(world) == 1).await);
+        for name in &names {
+            count_at(world, &others[0], name).await.expect("the others serve it");
+        }
     });
 }
 

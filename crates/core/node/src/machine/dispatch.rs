@@ -189,11 +189,21 @@ impl Machines {
     /// Suspends a machine so that this host can resign, and says whether it is saved. No client is
     /// told of that, so it needs only the fence, and the lease may have lapsed.
     pub async fn save_to_resign(self: &Arc<Self>, name: &Name, deadline: Instant) -> bool {
+        // It is saved, and nothing is on its way to it. Actors for all such machines would add a
+        // third to the memory of a host that is in trouble already.
+        if self.lies_dormant_unasked(name) {
+            return true;
+        }
         let (lease, (reply, replied)) = (self.lease(), oneshot::channel());
         let envelope = self.own_envelope(deadline);
         let replied = self.env.timeout_at(deadline, unless_over(&lease, replied));
         self.post(name, Message::Command { command: Command::Suspend, envelope, reply }).is_ok()
             && matches!(replied.await, Ok(Some(Ok(_))))
+    }
+
+    fn lies_dormant_unasked(&self, name: &Name) -> bool {
+        let inner = self.inner.lock();
+        inner.dormant.contains_key(name) && !inner.actors.contains_key(name)
     }
 
     /// Gives each dormant machine an actor, which claims it again or gives it up. Call it when the
