@@ -7,6 +7,7 @@ mod description;
 mod drain;
 mod input;
 mod keys;
+mod lull;
 mod output_log;
 mod pages;
 mod spawn;
@@ -39,6 +40,7 @@ use self::description::Description;
 use self::drain::{Drain, Late, unread_by_filters};
 use self::input::Inlet;
 use self::keys::Keys;
+use self::lull::Lull;
 use self::output_log::{OutputLog, Reader};
 pub use self::pages::Channel;
 use self::spawn::spawn;
@@ -46,7 +48,7 @@ pub use self::spawn::{Pipe, Pipes, spawn_as};
 use crate::connection::Connection;
 use crate::guessing::Heard;
 use crate::protocol::process::{
-    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Killed, List, Listed, Place,
+    Acknowledge, Attach, End, Event, EventMessage, KEEP_AWAKE, Killed, List, Listed, POLLER, Place,
     Reading, Resize, Select, SendSignal, Signal, Start, State, Which,
 };
 use crate::protocol::{Code, Empty, RpcError};
@@ -60,6 +62,7 @@ pub struct Commands {
     /// The commands that the agent knows of, oldest first.
     known: Mutex<VecDeque<Arc<Command>>>,
     keys: Mutex<Keys>,
+    lull: Mutex<Lull>,
     room: Room,
 }
 
@@ -91,7 +94,7 @@ struct Command {
 impl Commands {
     /// Their output is kept in `room`.
     pub fn new(room: Room) -> Self {
-        Self { known: Mutex::default(), keys: Keys::load().into(), room }
+        Self { known: Mutex::default(), keys: Keys::load().into(), lull: Mutex::default(), room }
     }
 
     /// Drops every key, and every command that has exited.
@@ -220,7 +223,12 @@ impl Commands {
         // One of the last to end gives way to an earlier one only if its own end has been told.
         let excess = ended.len().saturating_sub(MAX_ENDED);
         ended.sort_by_key(|command| command.output_log.ended_at());
-        let spared = spare(&ended);
+        let mut spared = spare(&ended);
+        if let Some(lull) = self.lull.lock().note_start() {
+            let is_in_lull = |at| lull.start < at && at <= lull.end;
+            let unsure = ended.iter().filter(|it| it.output_log.ended_at().is_some_and(is_in_lull));
+            spared.extend(unsure.cloned());
+        }
         let mut ended: Vec<_> = ended.into_iter().enumerate().collect();
         ended.sort_by_cached_key(|(place, command)| match command.output_log.heard() {
             Heard::Yes => 0,
@@ -247,14 +255,17 @@ impl Commands {
         command.input.check(input)?;
         let oldest = if attach.may_skip { command.output_log.kept().start } else { 0 };
         let from = offset.map(|it| it.max(oldest));
-        let mut reader = command.output_log.read(from, reading, connection)?;
+        let is_poll = attach.client == Some(POLLER);
+        let mut reader = match is_poll {
+            true => command.output_log.peek(from, connection)?,
+            false => command.output_log.read(from, reading, connection)?,
+        };
         let checksum = reader.checksum().await?;
         if attach.checksum.is_some_and(|expected| expected != checksum) {
             let why = "the machine has gone back to saved state, and the output differs this time";
             return Err(Code::DataLoss.because(why));
         }
-        if reading == Reading::Acknowledged {
-            // Only a client that has been attached already says where its input is.
+        if reading == Reading::Acknowledged && !is_poll {
             let is_successor = offset.is_some() && input.is_none();
             let named = attach.replaces.map(|it| Predecessor::Named(Name::Own(it)));
             reader.serve(Arrival {
@@ -271,7 +282,9 @@ impl Commands {
         let Acknowledge { process, offset, is_leaving, are_broken, client } = message;
         let command = self.find(&process, |_| true)?;
         command.broken.iter().zip(are_broken).filter(|it| it.1).for_each(|it| it.0.cancel());
-        command.output_log.acknowledge(Name::of(client, &process), offset, is_leaving);
+        if client != Some(POLLER) {
+            command.output_log.acknowledge(Name::of(client, &process), offset, is_leaving);
+        }
         Ok(Empty {})
     }
 
