@@ -31,7 +31,7 @@ same machines with actors. That is why a machine which has run keeps its actor f
 
 ## What is left
 
-- When a host's lease ends, or it resigns, all its dormant machines get actors at once.
+- When a host's lease ends, all its dormant machines get actors at once. [A resignation's saves no longer give them any.](../bugs/P3501-resigning-revives-every-dormant-machine.md)
 - A machine whose timeout deletes it keeps its actor.
 - A console of up to 32 KiB is kept whole.
 - A dead host's sleepers are still claimed one by one.

@@ -10,7 +10,7 @@ The same weight for each host was then run on one busy computer with `a353ee4d`:
 | the lost machines' p99 in the first 10 s | 9.96 s | 3.6 s | 5 s | Not reproduced. One cause of waiting is removed, below. |
 | listings for each takeover | 3.1 | 3, by the code | | They stay. |
 | healthy hosts that resigned as slow | 33 | 0 | 0 | [`a353ee4d` has a rule against it](slow-computers.md), which only a scripted test has met. |
-| a host's peak memory, before and during | 363, 565 MB | 118, 154 MB | 400 MB | Not explained. |
+| a host's peak memory, before and during | 363, 565 MB | 118, 154 MB | 400 MB | [P3501](../bugs/P3501-resigning-revives-every-dormant-machine.md), in part |
 | a host that returns empty is ready after | 15 to 80 s | 2 s | | [P3500](../bugs/P3500-newcomer-copies-one-page-at-a-time.md) |
 
 ## Prefetching during the claim
@@ -49,5 +49,5 @@ A copy of 2.4 million rows should now take about the 7 s of its merge, while a r
   To skip them for a claim that was quick would make stored data rest on a clock, which [the protocol](../../docs/internals/protocol.md) avoids. So it was not tried.
 - **The rate of calls.** The backlog took about 500,000 calls in the first 8 s, and the fleet made at most 93,000 a second. To make them between the leases' end and the target's 5 s would take 200,000 a second.
   The run does not show whether the bucket's 42 servers or the hosts' pace of takeovers held it to that.
-- **Memory.** A survivor took 36 MB more for 190 more running guests, which brings 363 MB to the target's 400 by itself. The other 165 MB were on some host that the run did not name.
-  `scripts/scale` now reports what its largest host held.
+- **Memory.** A survivor took 36 MB more for 190 more running guests, which brings 363 MB to the target's 400 by itself. A host that resigned took 135 MB more, which would explain most of the rest.
+  It now takes 80, since it captures all its running guests at once. To pace that would keep a slow host's machines waiting, and was not tried. `scripts/scale` reports what its largest host held.

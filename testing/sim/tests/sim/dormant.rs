@@ -1,7 +1,7 @@
 //! A machine that has slept for long has no task, and is its host's all the same.
 
 use futures::future::join_all;
-use roost_node::{HostStatus, MachineState};
+use roost_node::MachineState;
 use roost_sim::{Ask, BucketFault, Host, Symptom, Trouble, Work, World, name};
 use roost_types::{Epoch, LogName};
 
@@ -89,17 +89,14 @@ fn a_host_that_resigns_starts_no_actor_to_save_a_dormant_machine() {
         let names = populate(world, "m", 30, 100).await;
         await_dormant(world, 30).await;
         let (host, others) = owner_and_others(world, &busy[0]);
-        let (node, sleepers) = (host.node().expect("it has started"), dormant(&host));
-        assert!(sleepers > 0);
-        // The guest keeps the host at its saves for long enough to be seen there.
+        let sleepers = dormant(&host);
+        // While this guest will not pause, the host releases its sleepers after half a second.
         guest.keep_busy(seconds(15));
         let _cut = split(world, std::slice::from_ref(&host), &others);
-        let stands_aside = || {
-            node.hosts().iter().any(|it| it.name == host.name && it.status == HostStatus::Draining)
-        };
-        assert!(world.until(seconds(10), stands_aside).await);
+        assert!(world.until(seconds(10), || dormant(&host) < sleepers).await);
         world.pass_ms(300).await;
-        assert_eq!(dormant(&host), sleepers);
+        let kept = names.iter().filter(|it| is_on(world, it, &host)).count();
+        assert!(kept < sleepers, "they were given actors, and not for their release");
         assert!(world.until(seconds(30), || leases_given_up(world) == 1).await);
         for name in &names {
             count_at(world, &others[0], name).await.expect("the others serve it");
