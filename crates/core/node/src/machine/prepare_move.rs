@@ -2,11 +2,12 @@
 //!
 //! A move costs its taker a restore, and a guest that resumes without its pages or without a core keeps
 //! its requests waiting. So the machine runs on where it is until the taker has a place for that work, and
-//! has borrowed its pages. The taker keeps the place until the guest has started, and so sets the pace.
+//! has borrowed its pages. The taker keeps the place until the guest has caught up, and so sets the pace.
 //!
 //! All of this only fills a cache and keeps time. It needs no right to the machine, and may fail.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_store::Class;
 use roost_types::tuning::{REQUEST_DEADLINE, SHORT_PAUSE};
@@ -15,7 +16,9 @@ use roost_types::{Drivers, Instant, LogName, Name, Row};
 use super::moves::Expected;
 use super::table::Machines;
 use crate::calls::{Answer, Call};
-use crate::tuning::background::{KEEP_PLACE_FOR, MIN_BORROWED_BYTES};
+use crate::cpu::until_idle;
+use crate::tuning::admission::WORK_CHECK_INTERVAL;
+use crate::tuning::background::{HAND_OVER_FOR, KEEP_PLACE_FOR, MIN_BORROWED_BYTES};
 
 #[roost_types::boxed]
 impl Machines {
@@ -39,8 +42,8 @@ impl Machines {
         (self.dormant(name).is_none() && self.is_costly_to_move(name)).then(call)
     }
 
-    /// Answers that call once this host is ready for the machine. A call that runs out of time is made
-    /// again, and the machine keeps its turn.
+    /// Answers that call once this host is ready for the machine. Until then its owner is soon told to call
+    /// again, which shows that it still wants to. The machine keeps its turn.
     pub async fn prepare_for(
         self: &Arc<Self>,
         name: &Name,
@@ -56,13 +59,14 @@ impl Machines {
             });
             (expected.clone(), expected.calls.token())
         };
-        let ready = self.env.timeout_at(deadline, expected.is_ready.cancelled()).await;
+        let answer_by = deadline.min(self.env.now() + KEEP_PLACE_FOR / 2);
+        let ready = self.env.timeout_at(answer_by, expected.is_ready.cancelled()).await;
         ready.map_or(Answer::Working, |()| Answer::Done)
     }
 
-    /// Waits for a place, borrows the machine's pages, and keeps the place until its guest has started.
+    /// Waits for a place, borrows the machine's pages, and keeps the place until its guest has caught up.
     async fn expect(self: Arc<Self>, name: Name, is_in_demand: bool, expected: Arc<Expected>) {
-        let (env, _token) = (&self.env, self.moves.under_way.token());
+        let (env, token) = (&self.env, self.moves.under_way.token());
         let row = self.gossip().get(&LogName::machine(&name));
         let needs =
             row.as_ref().and_then(Row::machine).map_or(Drivers::NONE, |it| it.settings.needs());
@@ -85,29 +89,50 @@ impl Machines {
             () = unwanted => None,
         };
         expected.is_ready.cancel();
-        if place.is_some() && is_in_demand {
-            self.until_started(&name).await;
-        }
+        let took = match place {
+            Some(_) if is_in_demand => self.until_caught_up(&name).await,
+            _ => None,
+        };
         self.moves.expected.lock().remove(&name);
-    }
-
-    /// Waits for the machine to come, to be woken and to answer, unless one of those takes long.
-    async fn until_started(&self, name: &Name) {
-        if self.soon(|| self.has_state_of(name)).await {
-            self.board(name).inspect(|it| it.update(|it| it.note_demand(self.env.now())));
-            self.soon(|| self.is_starting(name) || self.is_running(name)).await;
-            self.soon(|| !self.is_starting(name)).await;
-            let gate = || self.status(name).and_then(|it| it.gate);
-            self.soon(|| !self.is_starting(name) && gate().is_none_or(|it| !it.is_in_use())).await;
+        drop(token);
+        if let Some(took) = took {
+            env.sleep(rest_after(took, self.host.cpu.pressure())).await;
         }
     }
 
-    async fn soon(&self, holds: impl Fn() -> bool + Send + Sync) -> bool {
-        let give_up_at = self.env.now() + KEEP_PLACE_FOR;
+    /// Waits for the machine to come, to start and to work off the requests that have waited for it. Those
+    /// take longest when this host can least afford the next move, so only a request's whole time limits them.
+    /// Returns how long the guest took for that, if it was asked for.
+    async fn until_caught_up(&self, name: &Name) -> Option<Duration> {
+        let env = &self.env;
+        self.within(REQUEST_DEADLINE, || self.board(name).is_some()).await;
+        self.await_arrival(name, env.now() + HAND_OVER_FOR).await;
+        let board = self.board(name).filter(|_| self.has_state_of(name))?;
+        board.update(|it| it.note_demand(env.now()));
+        self.within(KEEP_PLACE_FOR, || self.is_starting(name) || self.is_running(name)).await;
+        let began = env.now();
+        self.within(REQUEST_DEADLINE, || !self.is_starting(name)).await;
+        let gate = board.get().gate?;
+        // A request may stay for reasons of its own, such as a long poll.
+        let sample = || Some((gate.guest.cpu_time().unwrap_or_default(), 0));
+        let answered = async {
+            // The requests that woke the guest have yet to enter.
+            env.sleep(SHORT_PAUSE).await;
+            self.within(REQUEST_DEADLINE, || !gate.is_in_use()).await;
+        };
+        tokio::select! {
+            biased;
+            () = answered => {}
+            () = until_idle(env, 2 * WORK_CHECK_INTERVAL, sample) => {}
+        }
+        Some(env.now() - began)
+    }
+
+    async fn within(&self, limit: Duration, holds: impl Fn() -> bool + Send + Sync) {
+        let give_up_at = self.env.now() + limit;
         while !holds() && self.env.now() < give_up_at {
             self.env.sleep(SHORT_PAUSE).await;
         }
-        holds()
     }
 
     /// Borrows the working set of another host's machine from that host, or all its memory.
@@ -120,5 +145,22 @@ impl Machines {
         chunks.borrow(&saved.devices, lender, false).await?;
         chunks.borrow(&saved.disk, lender, false).await?;
         chunks.borrow(saved.latest_memory(), lender, wants_all).await
+    }
+}
+
+/// How long a taker keeps its place after a guest that `took` so long to catch up. A new emulator pays again
+/// for each other kind of request, and for its first sleep. That work comes later, and has only the spare CPU.
+fn rest_after(took: Duration, pressure: f32) -> Duration {
+    took.mul_f32(2.0 * pressure / (1.0 - pressure).max(0.1)).min(REQUEST_DEADLINE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_taker_rests_between_two_moves() {
+        let rests = [0.0, 0.5, 1.0].map(|pressure| rest_after(Duration::from_secs(1), pressure));
+        assert_eq!(rests, [Duration::ZERO, Duration::from_secs(2), REQUEST_DEADLINE]);
     }
 }
