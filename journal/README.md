@@ -22,10 +22,10 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | what is stored | [the chunk layout](decisions/chunk-layout.md), [a Linux machine's sleeps](decisions/linux-sleeps.md), [the cache](decisions/cache.md), [keeping the cache](decisions/kept-cache.md), [collection and forks](decisions/collection.md), [forks with volumes](decisions/forks-with-volumes.md), [sets of forks](decisions/sets-of-forks.md), [erasing a deleted machine](decisions/redaction.md), [compression](decisions/compression.md), [damage](decisions/damage.md), [backups](decisions/backups.md), [restoring a whole fleet](decisions/whole-restores.md), [what a birth records](decisions/births.md), [patches](decisions/patches.md) |
 | the bucket | [the limiter](decisions/limiter.md), [backing off by folder](decisions/backing-off.md), [its distance](decisions/bucket-distance.md), [uploads](decisions/uploads.md), [prefetching](decisions/prefetch.md), [chunks from other hosts](decisions/shared-packs.md), [a host's budget](decisions/bucket-budget.md), [mass recovery](decisions/mass-recovery.md), [a wipe at the peak](decisions/wipe-at-peak.md), [the data path in an outage](decisions/riding-out.md), [volume writes](decisions/volume-writes.md), [checksums on uploads](decisions/upload-checksums.md), [its keys](decisions/bucket-keys.md), [the local server](decisions/bucket-server.md), [its full disk](decisions/full-bucket.md) |
 | guests | [paging](decisions/paging.md), [starting guests](decisions/starting-guests.md), [busy guests](decisions/busy-guests.md), [hung guests and `force`](decisions/force.md), [files in a guest's cache](decisions/cached-files.md), [the recovery point](decisions/recovery-point.md), [Linux guests](decisions/linux-guests.md), [container images](decisions/container-images.md), [pulls and builds](decisions/image-builds.md), [each part of a recipe](decisions/recipes.md), [flushing memory](decisions/flushing-memory.md), [limits inside a guest](decisions/guest-limits.md), [noisy neighbours](decisions/neighbours.md), [guests that outgrow their host](decisions/shortage.md), [what a host knows for a guest](decisions/state-beside-a-guest.md), [a fleet's processor](decisions/fleet-processor.md), [several processors](decisions/processors.md), [testing KVM](decisions/kvm.md), [packages](decisions/packages.md), [hosts that are not alike](decisions/platforms.md), [what every image has](decisions/any-image.md), [E2B](decisions/e2b.md), [its interpreter and frameworks](decisions/e2b-frameworks.md), [the agent's memory](decisions/agent-memory.md), [a command's clients](decisions/named-clients.md), [a request's epoch and life](decisions/conditions-at-the-entrance.md), [verified callers](decisions/verified-callers.md), [guessing what an SDK has read](decisions/guessing-output.md), [sealed snapshots](decisions/sealed-snapshots.md), [telling of a loss](decisions/telling-of-a-loss.md), [sleeping while waiting](decisions/sleeping-while-waiting.md), [supplying init and the kernel](decisions/supplied-init.md) |
-| speed | [measuring](decisions/measuring.md), [paused guests](decisions/paused.md), [their memory](decisions/paused-memory.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [restores of Linux guests](decisions/linux-restores.md), [their cold wakes](decisions/linux-cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md), [admission control](decisions/admission.md), [the CPU's scheduler](decisions/cpu-scheduler.md), [backlogs](decisions/backlogs.md), [a guest's limit](decisions/adaptive-concurrency.md), [the stampede](decisions/stampede.md), [bursts of creates and deletes](decisions/create-bursts.md), [dormant machines](decisions/dormant-machines.md), [their cycles](decisions/cheap-cycles.md), [sleeps that are abandoned](decisions/abandoned-sleeps.md), [the rest of their pages](decisions/fetching-the-rest.md), [freed memory](decisions/freed-memory.md) |
+| speed | [measuring](decisions/measuring.md), [why a busy fleet collapsed](decisions/peak.md), [CPU in the guest](decisions/cpu-in-the-guest.md), [CPU in the host](decisions/cpu-in-the-host.md), [large failovers](decisions/large-failovers.md), [paused guests](decisions/paused.md), [their memory](decisions/paused-memory.md), [warm wakes](decisions/warm-wakes.md), [cold wakes](decisions/cold-wakes.md), [restores of Linux guests](decisions/linux-restores.md), [their cold wakes](decisions/linux-cold-wakes.md), [hops](decisions/hops.md), [overload](decisions/overload.md), [admission control](decisions/admission.md), [the CPU's scheduler](decisions/cpu-scheduler.md), [backlogs](decisions/backlogs.md), [a guest's limit](decisions/adaptive-concurrency.md), [the stampede](decisions/stampede.md), [bursts of creates and deletes](decisions/create-bursts.md), [dormant machines](decisions/dormant-machines.md), [their cycles](decisions/cheap-cycles.md), [sleeps that are abandoned](decisions/abandoned-sleeps.md), [the rest of their pages](decisions/fetching-the-rest.md), [freed memory](decisions/freed-memory.md) |
 | checking | [the model](decisions/model.md), [the simulator](decisions/simulator.md), [the gate's seeds](decisions/seeds-from-the-code.md), [its links](decisions/simulated-links.md), [simulated CPU](decisions/simulated-cpu.md), [end-to-end tests](decisions/end-to-end-tests.md), [checking records](decisions/checking-records.md), [the test harness](decisions/test-harness.md), [faults by the clock](decisions/scheduled-faults.md), [a shorter `scripts/test`](decisions/gate.md), [the size of the binary](decisions/binary-size.md) |
 | running it | [the fleet record and formats](decisions/fleet-record.md), [format 8](decisions/format-8.md), [contexts and the traffic token](decisions/contexts-and-the-traffic-token.md), [tagged fields](decisions/tagged-fields.md), [tokens](decisions/tokens.md), [links, tunnels and SSH](decisions/reaching-a-machine.md), [the audit log and the admin port](decisions/audit-and-admin-port.md), [hosts in containers](decisions/containers.md), [projects and quotas](decisions/projects.md), [usage](decisions/usage.md), [room for images](decisions/room-for-images.md), [egress rules](decisions/egress.md), [secrets](decisions/secrets.md), [keys and checksums](decisions/keys-and-checksums.md), [dates and clocks](decisions/clocks.md), [keeping strangers out](decisions/strangers.md), [containing tenants](decisions/containment.md), [watching a fleet](decisions/watching.md), [a host's memory](decisions/memory.md), [keeping the documents true](decisions/documents.md), [limits that stood in for a fix](decisions/stated-limits.md), [contradictions](decisions/contradictions.md), [long chains of forks](decisions/long-chains.md), [events](decisions/events.md), [those of a timed exit](decisions/events-in-a-timed-exit.md), [one type for stored documents](decisions/stored-documents.md), [repeating a create of one](decisions/repeated-token-creates.md) |
-| the code | [the restructuring](decisions/restructuring.md), [the owner's phases](decisions/owner-phases.md), [ending a run](decisions/ending-a-run.md), [accepted changes](decisions/accepted-changes.md), [the dashboard and MCP](decisions/dashboard-and-mcp.md), [how a command ends](decisions/ending-a-command.md), [late tries and lives](decisions/late-tries-and-lives.md), [commands in the API](decisions/commands-in-the-api.md) |
+| the code | [the restructuring](decisions/restructuring.md), [the owner's phases](decisions/owner-phases.md), [ending a run](decisions/ending-a-run.md), [one mover](decisions/one-mover.md), [keeping output](decisions/keeping-output.md), [accepted changes](decisions/accepted-changes.md), [the dashboard and MCP](decisions/dashboard-and-mcp.md), [how a command ends](decisions/ending-a-command.md), [late tries and lives](decisions/late-tries-and-lives.md), [commands in the API](decisions/commands-in-the-api.md) |
 
 ## Runs
 
@@ -43,6 +43,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | [A fleet of Linux machines](runs/linux-fleet.md) | Sixteen hosts with real guests, through lost hosts and a rolling restart. |
 | [Scale](runs/scale.md) | A run of 400 hosts with its misses, the S3 bill, and how to repeat it. |
 | [Running 400 hosts](runs/running-400-hosts.md) | The runs before that one, and what broke in each. |
+| [600 hosts under faults](runs/600-hosts-under-faults.md) | A slow computer, a lost zone and a rolling restart cost no living host any state. It has the table of where the time went. |
 | [600 hosts](runs/600-hosts.md) | A run that ended before it measured anything, with its rehearsal and its baseline. |
 | [Wrong digests](runs/wrong-digests.md) | Why the checker judged 1,001 answers wrong on 400 hosts, and why a load generator stalled. |
 | [Fresh seeds](runs/fresh-seeds.md) | How many fresh seeds failed, what the oracle no longer excuses, and scenarios that depend on their schedule. |

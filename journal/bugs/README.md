@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
+There are 897: 847 fixed, 3 partly fixed, 36 open, 2 assumed, 9 limit.
 
 ## Lost data
 
@@ -110,9 +110,9 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | L760 | [The dashboard deleted another machine of the same name](L760-dashboard-deletes-a-namesake.md) | fixed |  |
 | L761 | [The dashboard's upload replaced a file without asking](L761-dashboard-upload-replaces-a-file.md) | fixed |  |
 | L767 | [The dashboard ended a terminal's command without asking](L767-dashboard-kills-a-terminal-unasked.md) | fixed |  |
-| L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | limit |  |
+| L853 | [On a narrow link, a periodic flush can lose its memory beside several large sleeps](L853-flush-beside-large-sleeps.md) | open |  |
 | L856 | [The dashboard deleted a volume that took the name while its question was open](L856-dashboard-deletes-a-namesake-volume.md) | fixed |  |
-| L915 | [A crash tears a file that an upload is overwriting in place](L915-crash-tears-an-upload-in-place.md) | limit |  |
+| L915 | [A crash tears a file that an upload is overwriting in place](L915-crash-tears-an-upload-in-place.md) | open |  |
 | L919 | [Files that were moved into a missing directory replaced each other](L919-rename-into-a-missing-directory-overwrites.md) | fixed |  |
 | L980 | [A disk that was full for a moment spoiled an image](L980-briefly-full-disk-spoils-an-image.md) | fixed |  |
 | L995 | [A client stayed with a host that was cut off, and lost the sandbox that it kept alive](L995-client-stays-with-an-unhealthy-host.md) | fixed |  |
@@ -124,7 +124,7 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | L1060 | [A link that narrows while no peer can be reached costs a host its lease](L1060-narrow-link-and-no-peer-cost-the-lease.md) | fixed | yes |
 | L1061 | [In a long outage, a machine answered while a file of over a minute was unsaved](L1061-long-outage-lets-files-get-old.md) | fixed |  |
 | L1062 | [A crash could lose an unsynced file that was over a minute old](L1062-unsynced-files-can-be-older.md) | fixed | yes |
-| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | limit |  |
+| L1063 | [A flush is late if a fast link suddenly becomes narrow](L1063-sudden-narrowing-makes-a-flush-late.md) | partly fixed |  |
 | L1094 | [The replay of an upload cut off a later write that had been acknowledged](L1094-redo-undoes-an-acknowledged-append.md) | fixed |  |
 | L1165 | [A `connect` undid a later pause, and its timeout destroyed the sandbox](L1165-connect-undoes-a-later-pause.md) | fixed |  |
 | L1221 | [Repeats of packs filled a link during an outage, and cost a healthy host its lease](L1221-repeated-packs-fill-the-link.md) | fixed |  |
@@ -136,7 +136,7 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | L1570 | [A broken tunnel's bytes arrived 20 s later](L1570-broken-tunnel-delivers-late.md) | fixed |  |
 | L1822 | [Audit lines were dropped for other lines' sake](L1822-audit-lines-are-dropped-for-others.md) | fixed |  |
 | L1890 | [A guest that crashed just after a failover lost writes that it had synced](L1890-guest-crash-after-a-resume-loses-synced-writes.md) | fixed |  |
-| L1891 | [A fleet that an import founded did not know which hosts could resume its memory](L1891-import-changes-the-fleets-processors.md) | fixed |  |
+| L1891 | [A fleet that an import founded did not know which hosts could resume its memory](L1891-import-changes-the-fleets-processors.md) | partly fixed |  |
 | L1892 | [A large guest that gave way in a shortage was copied at once](L1892-large-guest-is-copied-at-once-in-a-shortage.md) | fixed |  |
 | L1893 | [A file from the last instant before a sleep could be lost soon after the wake](L1893-files-of-the-last-instant-before-a-sleep.md) | fixed |  |
 | L1910 | [An imported machine was restored, unasked, to a checkpoint from its old fleet](L1910-imported-checkpoint-is-restored-unasked.md) | fixed |  |
@@ -149,13 +149,13 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | L3004 | [`roost rm` deleted a machine of another folder's `roost dev`](L3004-rm-goes-to-another-folders-fleet.md) | fixed |  |
 | L3005 | [A move went to a host that could not resume the memory, and said 200](L3005-move-off-a-full-host-loses-memory.md) | fixed |  |
 | L3008 | [A debugger that died while it stepped through init made the guest's kernel panic](L3008-dead-debugger-kills-init.md) | fixed |  |
-| L3009 | [A host that loses a slow bucket and one peer loses its guests' memory](L3009-slow-bucket-and-two-cuts-end-a-lease.md) | open |  |
-| L3012 | [A host that is starved just after its start loses its lease](L3012-starved-newcomer-loses-its-lease.md) | open |  |
+| L3009 | [A host that loses a slow bucket and one peer loses its guests' memory](L3009-slow-bucket-and-two-cuts-end-a-lease.md) | fixed |  |
+| L3012 | [A host that is starved just after its start loses its lease](L3012-starved-newcomer-loses-its-lease.md) | fixed |  |
 | L3020 | [An unforced delete or reboot of a sleeping machine dropped files that had been closed](L3020-sleeper-drops-its-cached-files.md) | fixed |  |
 | L3021 | [An unforced delete dropped what the guest had synced to its volume's device](L3021-delete-drops-synced-volume-writes.md) | fixed |  |
 | L3023 | [A flush was answered before the volume had the writes that sent no flush](L3023-flush-answers-before-its-volume.md) | fixed |  |
 | L3040 | [A save woke a sleeper with cached files, and cost its checkpoint its memory](L3040-save-wakes-a-sleeper.md) | fixed |  |
-| L3041 | [A save of a sleeper leaves its cached files in its memory](L3041-save-of-a-sleeper-leaves-files-in-memory.md) | open |  |
+| L3041 | [A save of a sleeper leaves its cached files in its memory](L3041-save-of-a-sleeper-leaves-files-in-memory.md) | fixed |  |
 | L3060 | [An outage that ended for one host first cost other hosts their leases](L3060-outage-that-ends-for-one-host-first.md) | fixed |  |
 | L3061 | [A host that reached only its own zone lost its lease](L3061-host-that-reaches-only-its-own-zone.md) | fixed |  |
 | L3066 | [A look-up that the rules refused kept a superseded guest from coming back](L3066-refused-look-up-counts-as-seen.md) | fixed |  |
@@ -171,12 +171,15 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | L3183 | [A fork that was refused for a quota took a stopped host's machine](L3183-fork-refused-for-a-quota-takes-a-machine.md) | fixed |  |
 | L3192 | [One damaged pack kept a backup's projects from being restored](L3192-one-damaged-pack-blocks-a-restore.md) | fixed |  |
 | L3250 | [An exit with a deadline dropped the events that awaited a webhook](L3250-timed-exit-drops-events.md) | fixed |  |
-| L3280 | [A slow reader loses part of a command's output in a restart of a host](L3280-restart-drops-a-slow-readers-output.md) | open |  |
-| L3281 | [A move drops the output of a command whose reader pauses for over 30 s](L3281-move-drops-a-paused-readers-output.md) | open |  |
-| L3282 | [A long outage of the bucket drops part of a command's output](L3282-outage-drops-a-commands-output.md) | open |  |
-| L3283 | [Polling a command's output can fail its `exec` in a move](L3283-poll-fails-an-exec-in-a-move.md) | open |  |
-| L3284 | [Many polls make a command forget a reader that is away](L3284-polls-make-a-command-forget-its-reader.md) | open |  |
-| L3285 | [A flood of new commands keeps running ones from following a move](L3285-new-commands-crowd-out-running-ones.md) | open |  |
+| L3280 | [A slow reader loses part of a command's output in a restart of a host](L3280-restart-drops-a-slow-readers-output.md) | fixed |  |
+| L3281 | [A move drops the output of a command whose reader pauses for over 30 s](L3281-move-drops-a-paused-readers-output.md) | fixed |  |
+| L3282 | [A long outage of the bucket drops part of a command's output](L3282-outage-drops-a-commands-output.md) | fixed |  |
+| L3283 | [Polling a command's output can fail its `exec` in a move](L3283-poll-fails-an-exec-in-a-move.md) | fixed |  |
+| L3284 | [Many polls make a command forget a reader that is away](L3284-polls-make-a-command-forget-its-reader.md) | fixed |  |
+| L3285 | [A flood of new commands keeps running ones from following a move](L3285-new-commands-crowd-out-running-ones.md) | fixed |  |
+| L3460 | [Commands that ended in an outage of the bucket lost their results](L3460-outage-drops-the-results-of-many-commands.md) | fixed |  |
+| L3461 | [A reader that is away when an outage begins loses output](L3461-outage-after-a-break-drops-output.md) | open |  |
+| L3480 | [A superseded guest with a volume seldom keeps its memory](L3480-superseded-guest-with-a-volume-loses-its-memory.md) | open |  |
 
 ## Security
 
@@ -267,8 +270,8 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | S3105 | [Another project's token shut a public machine's owner out](S3105-foreign-token-takes-the-owners-lane.md) | fixed |  |
 | S3150 | [An image told every project of its maker's commands](S3150-image-lists-its-makers-commands.md) | fixed |  |
 | S3220 | [A commit that waited copied a later machine of the name](S3220-commit-copies-a-later-machine.md) | fixed |  |
-| S3293 | [A host behind a translated address, as on EC2, starts without TLS](S3293-private-address-needs-no-tls.md) | open |  |
-| S3294 | [By default, anybody can read `/metrics`](S3294-anybody-reads-the-metrics.md) | open |  |
+| S3293 | [A host behind a translated address, as on EC2, starts without TLS](S3293-private-address-needs-no-tls.md) | fixed |  |
+| S3294 | [By default, anybody can read `/metrics`](S3294-anybody-reads-the-metrics.md) | fixed |  |
 | S3297 | [Forks repeat the random bytes of a running program's own generator, such as OpenSSL's](S3297-forks-repeat-random-bytes.md) | open |  |
 
 ## Wrong answers
@@ -518,7 +521,7 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | W3001 | [After a crash that booted, a lost command's pid named another command](W3001-boots-give-the-same-process-ids.md) | fixed |  |
 | W3006 | [A move said 200 for a machine that had lost its memory](W3006-move-says-200-after-a-crash.md) | fixed |  |
 | W3007 | [A move acted on another epoch than it named](W3007-move-ignores-its-epoch.md) | fixed |  |
-| W3013 | [An MCP cancel is accepted and lost if the host that serves its call is paused for long](W3013-mcp-cancel-is-lost-in-a-long-pause.md) | open |  |
+| W3013 | [An MCP cancel is accepted and lost if the host that serves its call is paused for long](W3013-mcp-cancel-is-lost-in-a-long-pause.md) | fixed |  |
 | W3022 | [A move or an exit whose last save had failed reported success](W3022-move-hides-a-failed-save.md) | fixed |  |
 | W3024 | [A guest that was taken back was listed as outdated](W3024-guest-taken-back-is-outdated.md) | fixed |  |
 | W3025 | [A refused call kept a guest from being taken back, and a refused update marked its machine](W3025-refused-edit-has-effects.md) | fixed |  |
@@ -558,10 +561,10 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | W3254 | [An MCP cancel got 202 and was lost](W3254-mcp-cancel-is-accepted-and-lost.md) | fixed |  |
 | W3256 | [`roost exec` undid a suspend while it was sending input](W3256-flowing-input-undoes-a-suspend.md) | fixed |  |
 | W3257 | [A restart of the one host that held the format back raised it for good](W3257-restart-raises-the-format.md) | fixed |  |
-| W3286 | [A suspended command is killed as timed out if its reader pauses](W3286-suspended-command-is-timed-out.md) | open |  |
-| W3287 | [A command that timed out after a move is later said not to have](W3287-timed-out-command-is-said-not-to-be.md) | open |  |
-| W3288 | [A script's `exit` under `set -e` gives 1 in an account that has Debian's `.bash_logout`](W3288-logout-file-replaces-an-exit-code.md) | open |  |
-| W3295 | [An empty `project` or `host` lists every machine](W3295-empty-filter-lists-everything.md) | open |  |
+| W3286 | [A suspended command is killed as timed out if its reader pauses](W3286-suspended-command-is-timed-out.md) | fixed |  |
+| W3287 | [A command that timed out after a move is later said not to have](W3287-timed-out-command-is-said-not-to-be.md) | fixed |  |
+| W3288 | [A script's `exit` under `set -e` gives 1 in an account that has Debian's `.bash_logout`](W3288-logout-file-replaces-an-exit-code.md) | fixed |  |
+| W3295 | [An empty `project` or `host` lists every machine](W3295-empty-filter-lists-everything.md) | fixed |  |
 | W3307 | [The dashboard strikes out living machines, tokens and volumes after a burst of new ones](W3307-dashboard-strikes-out-living-rows.md) | open |  |
 
 ## Hangs
@@ -845,7 +848,7 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | P1563 | [A build's wipe called a small, sound disk damaged](P1563-wipe-called-a-small-disk-damaged.md) | fixed |  |
 | P1580 | [A bucket that has become slow is taken for a swamped one](P1580-slower-bucket-is-taken-for-swamped.md) | fixed |  |
 | P1581 | [The pace of rescues made a failover late on a slow bucket](P1581-rescue-pace-makes-a-failover-late.md) | fixed |  |
-| P1583 | [A large failover can be slightly late while each call to the bucket takes 0.8 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | open |  |
+| P1583 | [A large failover was slightly late while each call to the bucket took 0.8 s](P1583-large-failover-on-a-slow-bucket-is-late.md) | fixed |  |
 | P1590 | [In a rolling restart, a restore was blamed on a later call that nobody had made](P1590-rolling-restart-fails-a-restore.md) | fixed |  |
 | P1591 | [`roost mcp` gave up at a failed connection](P1591-mcp-gives-up-at-a-failed-connection.md) | fixed |  |
 | P1592 | [A guest whose init is hung answers nothing after a move](P1592-guest-with-a-hung-init-is-shut-after-a-move.md) | limit |  |
@@ -876,17 +879,19 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | P2200 | [A connection that was opened ahead ended a server on a bare socket](P2200-empty-connection-ends-a-bare-server.md) | fixed |  |
 | P2201 | [One client that hung up starved a guest's steady clients](P2201-one-hang-up-starves-steady-clients.md) | fixed |  |
 | P2202 | [A server that waited for seconds had requests refused while its guest was busy and short of a core](P2202-long-waits-are-refused-beside-a-build.md) | fixed |  |
-| P2203 | [A server with many short waits has requests refused while its guest is busy with other work](P2203-short-waits-are-refused-beside-a-build.md) | open |  |
+| P2203 | [A server with many short waits has requests refused while its guest is busy with other work](P2203-short-waits-are-refused-beside-a-build.md) | fixed |  |
 | P2220 | [A restored fleet kept a deleted family's packs for an unrelated machine](P2220-restored-fleet-keeps-a-deleted-family.md) | fixed |  |
 | P2222 | [One command left an audit line for each half MiB of its output](P2222-output-fills-the-audit-log.md) | fixed |  |
 | P2240 | [A scan of the index looked up the deletes that its own host was collecting](P2240-scan-looks-up-what-its-host-is-collecting.md) | fixed |  |
 | P2241 | [On a busy computer, a build with the largest disk ran out of time to boot](P2241-build-has-no-time-to-grow-its-disk.md) | fixed |  |
+| P2520 | [A guest that was slow to answer was given its whole backlog, and never recovered](P2520-busy-guest-is-given-all-its-backlog.md) | fixed |  |
+| P2620 | [A rolling restart of a busy fleet never became `settled`](P2620-rolling-restart-never-settles.md) | fixed |  |
 | P3010 | [During an upgrade, a command that enters a full host waits 24 s for a failover](P3010-full-host-delays-a-failover-in-an-upgrade.md) | open |  |
 | P3011 | [A call that named a life which its machine's name had not reached got 503 for ever](P3011-later-life-is-refused-for-ever.md) | fixed |  |
 | P3014 | [A timed exit on a slow bucket can make a webhook report a loss that did not happen](P3014-timed-exit-shows-a-gap.md) | open |  |
 | P3015 | [A new image counts twice against its project's quota for a moment](P3015-new-image-counts-twice.md) | open |  |
 | P3016 | [A quiet tunnel is reset if new connections to its host are dropped](P3016-quiet-tunnel-is-reset.md) | open |  |
-| P3017 | [A starved host can exit without ending its lease](P3017-exited-host-leaves-its-lease.md) | open |  |
+| P3017 | [A starved host can exit without ending its lease](P3017-exited-host-leaves-its-lease.md) | fixed |  |
 | P3027 | [Changes whose callers had given up kept a moving machine unserved for a minute](P3027-queued-changes-hold-up-a-move.md) | fixed |  |
 | P3062 | [A host that could send and not receive kept its machines for 37 s](P3062-deaf-host-keeps-its-machines.md) | fixed |  |
 | P3063 | [A starved host took itself to be alone, and lost its lease](P3063-starved-host-takes-itself-to-be-alone.md) | fixed |  |
@@ -904,20 +909,28 @@ There are 884: 811 fixed, 1 partly fixed, 58 open, 2 assumed, 12 limit.
 | P3227 | [A commit failed in an outage of the bucket](P3227-commit-fails-in-an-outage.md) | fixed |  |
 | P3228 | [An outage during a build's boot failed the build](P3228-outage-fails-a-builds-boot.md) | fixed |  |
 | P3255 | [Refused events held up those of other machines](P3255-refused-events-hold-up-others.md) | fixed |  |
-| P3258 | [An endless answer blocks every move that the operator asks for](P3258-stream-blocks-every-move.md) | open |  |
-| P3290 | [Machines that are handed to a new host during an outage of the bucket are refused until it ends](P3290-balancer-moves-machines-in-an-outage.md) | open |  |
-| P3291 | [A drain or a SIGTERM during an outage of the bucket stops the host's machines](P3291-drain-in-an-outage-stops-machines.md) | open |  |
+| P3258 | [An endless answer blocks every move that the operator asks for](P3258-stream-blocks-every-move.md) | fixed |  |
+| P3290 | [Machines that are handed to a new host during an outage of the bucket are refused until it ends](P3290-balancer-moves-machines-in-an-outage.md) | fixed |  |
+| P3291 | [A drain or a SIGTERM during an outage of the bucket stops the host's machines](P3291-drain-in-an-outage-stops-machines.md) | fixed |  |
 | P3292 | [Each move keeps the records of all a machine's checkpoints until the machine is deleted](P3292-moves-keep-checkpoints-records.md) | open |  |
 | P3296 | [Silent connections stall the admin port](P3296-silent-connections-stall-the-admin-port.md) | open |  |
-| P3298 | [Machines move to and fro for as long as one host is short of CPU](P3298-machines-move-to-and-fro.md) | open |  |
-| P3299 | [A waiting request can run seconds after its client has closed](P3299-request-runs-after-its-client-has-closed.md) | open |  |
-| P3300 | [A few dozen slow requests get the quick ones behind them refused](P3300-slow-requests-get-quick-ones-refused.md) | open |  |
-| P3301 | [A large read of a cold disk gets an idle server's requests refused](P3301-cold-read-gets-requests-refused.md) | open |  |
-| P3302 | [One client that hangs up gets others in a long queue refused](P3302-one-hang-up-gets-others-refused.md) | open |  |
-| P3303 | [A restore strands the requests that wait for its machine](P3303-restore-strands-waiting-requests.md) | open |  |
-| P3304 | [Cold wakes during an outage of the bucket get warm ones refused](P3304-cold-wakes-hold-up-warm-ones.md) | open |  |
+| P3298 | [Machines move to and fro for as long as one host is short of CPU](P3298-machines-move-to-and-fro.md) | fixed |  |
+| P3299 | [A waiting request can run seconds after its client has closed](P3299-request-runs-after-its-client-has-closed.md) | fixed |  |
+| P3300 | [A few dozen slow requests get the quick ones behind them refused](P3300-slow-requests-get-quick-ones-refused.md) | fixed |  |
+| P3301 | [A large read of a cold disk gets an idle server's requests refused](P3301-cold-read-gets-requests-refused.md) | fixed |  |
+| P3302 | [One client that hangs up gets others in a long queue refused](P3302-one-hang-up-gets-others-refused.md) | fixed |  |
+| P3303 | [A restore strands the requests that wait for its machine](P3303-restore-strands-waiting-requests.md) | fixed |  |
+| P3304 | [Cold wakes during an outage of the bucket get warm ones refused](P3304-cold-wakes-hold-up-warm-ones.md) | fixed |  |
 | P3305 | [Quotes in a container's `--env-file` become part of the operator's token](P3305-quotes-become-part-of-a-token.md) | open |  |
 | P3306 | [A PROXY header that is `LOCAL`, and has a family but no addresses, is refused](P3306-local-proxy-header-is-refused.md) | open |  |
 | P3308 | [A machine that is made in the dashboard gets no row after 100 others have come and gone](P3308-dashboard-omits-a-new-machine.md) | open |  |
 | P3309 | [First steps failed for a reader who had followed the README](P3309-first-steps-fails-after-the-readme.md) | fixed |  |
 | P3310 | [The guide's container had no certificate, so its host exited at once](P3310-container-lacks-its-certificate.md) | fixed |  |
+| P3400 | [Long waits that begin together with a build can be refused](P3400-waits-that-begin-with-a-build-are-refused.md) | open |  |
+| P3401 | [An overloaded server with very heavy requests can be given its whole backlog](P3401-heavy-requests-can-flood-a-guest.md) | open |  |
+| P3481 | [After a link had narrowed, uploads timed out together again and again](P3481-uploads-time-out-together-again.md) | fixed |  |
+| P3500 | [A host that joined a large fleet waited for one page of the replica after another](P3500-newcomer-copies-one-page-at-a-time.md) | fixed |  |
+| P3501 | [A host that resigned gave an actor to every dormant machine](P3501-resigning-revives-every-dormant-machine.md) | fixed |  |
+| P3520 | [A machine is woken for a request that has gone](P3520-machine-is-woken-for-a-request-that-has-gone.md) | fixed |  |
+| P3521 | [A popular guest gets a third of a share](P3521-popular-guest-gets-a-third-of-a-share.md) | fixed |  |
+| P3522 | [A flood of creates leaves a small host little time to make any](P3522-flood-of-creates-collapses-a-host.md) | open |  |
