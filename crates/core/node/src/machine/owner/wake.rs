@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, join, select};
 use roost_driver::{CpuMeter, GuestError, Launch};
 use roost_fence::log::Writer;
-use roost_fence::record::Resume;
+use roost_fence::record::{DeviceState, Resume};
 use roost_types::tuning::REQUEST_DEADLINE;
 use roost_types::{Code, Error, Instant};
 
@@ -334,7 +334,9 @@ impl Owner<'_> {
         self.spaces.forget_damage();
         let Some(resume) = resume else { return Ok(None) };
         let (spaces, is_probe) = (&self.spaces, Cost::of(self.settings().needs()) == Cost::Thread);
-        let ahead = (!is_probe).then(|| join(spaces.memory.prefetch(), spaces.prefetch_disks()));
+        let is_paged = matches!(resume.devices, DeviceState::Paged { .. });
+        let ahead = (is_paged || !is_probe)
+            .then(|| join(spaces.memory.prefetch(), spaces.prefetch_disks()));
         let loading = join(spaces.load_devices(&resume.devices), OptionFuture::from(ahead));
         let loaded = self.env.timeout(START_TIMEOUT, loading).await;
         let (loaded, _) = loaded.map_err(|late| self.cannot_start(late, RouteError::Later))?;
