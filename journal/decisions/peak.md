@@ -50,3 +50,17 @@ Calls were counted for 24 s in each phase. The first four rows each add to the o
 
 The killed host has 17 machines. Their new emulators need 25 to 50 s of CPU, and five survivors at 70 ms a call have 1.4 cores to spare, unevenly. So no order of the work ends a failover in under 20 s at that cost, and only cheaper calls and restores can:
 see [the guest](cpu-in-the-guest.md) and [the host](cpu-in-the-host.md).
+
+## What holds a machine that has stopped recovering
+
+With all of the changes (`3b5dbbb0`), on a computer that was also compiling, a rolling restart at 75% CPU still collapsed. A few popular Python guests answered no request for a minute after their moves.
+They were alive: their edits took 5 to 20 s and their commands 10 to 25 s. The requests that they had been given stayed inside for over 30 s, and the rest were refused in the host, as intended.
+
+Two more fleets were then traced through a kill, by each guest's `schedstat`. On the fullest survivor **a guest's processor ran for 7 to 10% of the time, and waited for the core for 90%.** None was seen waiting for a page or a disk.
+So ten or more guests wanted that core at once, and the kernel gave each the same. A popular guest needs 15 to 30% of a core, and a new emulator 2 to 3 s besides.
+
+- Nothing limits how many guests compute at once. A thaw's place is given back after 3 s, and a running guest needs none.
+- A call cost 66 ms before the kill and 82 to 84 after it. We infer that a starved guest also pays for its timers by the clock, and so does less work with what it gets.
+- Longer turns are not the cause. The second fleet had them taken off, and did about as well: none unserved in either, and its machines' p90 was 6 s against 11.
+
+**This is what stands in the way of the targets for a surge and a restart.** Two remedies have not been tried. One is a bound on the guests that compute at once, so that each finishes and goes idle. The other is a share that grows with a guest's backlog, up to a bound that protects its neighbours.
