@@ -1607,3 +1607,29 @@ The fixes of L3080, W3221, W3224, W3225, P3227, W3251, P3255 and W3257 have not 
 - A host exits at its start if a call to the bucket takes over 3 s. Volumes are mounted `data=writeback`, which no document says.
 - A variable that is removed from a sandbox may stay in its `run_code` kernel, and a host that was cut off may skip event types that a webhook gained meanwhile.
 - Beside 150 callers of short commands, a small write no longer fails, but took up to 82 s.
+
+## Two separate tests of `3b5dbbb0`
+
+They found L3530, P3531, P3532 and S3533, which are open.
+
+What held: 458 steps of writing survived sleeps, trims, forks, restores, moves, kills, wiped caches and an upgrade in place. The new queue and the new mover doubled no POST, made no refusal that had an effect, and never hung.
+
+The readers judged these replaced tests to be weaker.
+
+| Test | What is weaker |
+| --- | --- |
+| L3285's | Its flood with a drain is now an assertion on the names of lanes. |
+| L3283's | No test combines polls with a move. |
+| L3280's | SIGTERM with a slow reader is untested. |
+| The queue's | Their waits were loosened from 2 to 7 s, from 1.2 to 2.5 s and from 1.6 to 2.6 s. |
+| P2202's | Its first workload is now the expected failure P3400, which is a regression. |
+| `busy_fleet` | It has lost its bound on the spread of CPU. |
+| A sleeper's saves | A save now briefly runs a sleeper that has cached files. That is at odds with [the guide to E2B](../docs/guide/e2b.md), which says that "snapshots do not wake it". |
+
+### Leads
+
+- `roost exec` exited with 1 in an outage of 42 s, probably because of `--retry-s 30`.
+- A client whose acknowledgement failed is never asked again.
+- Waits beside a build took 7.8 s.
+- A move for a shortage may wait behind a drain's stalled move.
+- The tests probably never reached `run_only_to_sync`.

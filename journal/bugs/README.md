@@ -11,7 +11,7 @@ A fault that loses nothing which was confirmed is a limit too. The last column s
 
 <!-- scripts/known-issues makes the rest of this page. Do not edit it. -->
 
-There are 897: 847 fixed, 3 partly fixed, 36 open, 2 assumed, 9 limit.
+There are 901: 847 fixed, 3 partly fixed, 40 open, 2 assumed, 9 limit.
 
 ## Lost data
 
@@ -180,6 +180,7 @@ There are 897: 847 fixed, 3 partly fixed, 36 open, 2 assumed, 9 limit.
 | L3460 | [Commands that ended in an outage of the bucket lost their results](L3460-outage-drops-the-results-of-many-commands.md) | fixed |  |
 | L3461 | [A reader that is away when an outage begins loses output](L3461-outage-after-a-break-drops-output.md) | open |  |
 | L3480 | [A superseded guest with a volume seldom keeps its memory](L3480-superseded-guest-with-a-volume-loses-its-memory.md) | open |  |
+| L3530 | [An outage that begins in a move drops a slow reader's output](L3530-outage-in-a-move-drops-output.md) | open |  |
 
 ## Security
 
@@ -273,6 +274,7 @@ There are 897: 847 fixed, 3 partly fixed, 36 open, 2 assumed, 9 limit.
 | S3293 | [A host behind a translated address, as on EC2, starts without TLS](S3293-private-address-needs-no-tls.md) | fixed |  |
 | S3294 | [By default, anybody can read `/metrics`](S3294-anybody-reads-the-metrics.md) | fixed |  |
 | S3297 | [Forks repeat the random bytes of a running program's own generator, such as OpenSSL's](S3297-forks-repeat-random-bytes.md) | open |  |
+| S3533 | [Requests that wait in a host's queue reach the guest after their token is revoked](S3533-queued-requests-outlive-their-token.md) | open |  |
 
 ## Wrong answers
 
@@ -934,3 +936,5 @@ There are 897: 847 fixed, 3 partly fixed, 36 open, 2 assumed, 9 limit.
 | P3520 | [A machine is woken for a request that has gone](P3520-machine-is-woken-for-a-request-that-has-gone.md) | fixed |  |
 | P3521 | [A popular guest gets a third of a share](P3521-popular-guest-gets-a-third-of-a-share.md) | fixed |  |
 | P3522 | [A flood of creates leaves a small host little time to make any](P3522-flood-of-creates-collapses-a-host.md) | open |  |
+| P3531 | [A drain or a SIGTERM stops machines while only the bucket's writes fail](P3531-drain-stops-machines-while-writes-fail.md) | open |  |
+| P3532 | [A host that has only sleepers exits in an outage, and they are refused](P3532-host-of-sleepers-exits-in-an-outage.md) | open |  |
