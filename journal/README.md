@@ -33,6 +33,7 @@ Each entry gives the problem, the options with their numbers, and what we got wr
 | --- | --- |
 | [Recorded benchmarks](runs/benchmarks/README.md) | The data from which the page of benchmarks is made, and how the peak load was chosen. |
 | [The peak load](runs/peak-in-turn.md) | A killed host, a silent zone, a surge, an outage and a flood of creates at 60% CPU, in turn with `51536816`. Only the outage is clearly better. |
+| [The peak load after pacing](runs/peak-after-pacing.md) | No fault, a killed host, a silent zone and a surge at 52 calls a second, in turn with `a353ee4d`. A calm fleet did not collapse, and each fault still misses its target. |
 | [The version with format 7](runs/format-7-in-turn.md) | A rolling restart, a silent zone, an outage of the bucket, wakes and tool calls, in turn with `51536816`. |
 | [The version with format 6](runs/format-6-in-turn.md) | Every run behind that page before it had the peak load, in turn with `90e4309c` and `ea8e327`. |
 | [Figures of earlier builds](runs/earlier-figures.md) | What that page held before. |
