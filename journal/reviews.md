@@ -1633,3 +1633,9 @@ The readers judged these replaced tests to be weaker.
 - Waits beside a build took 7.8 s.
 - A move for a shortage may wait behind a drain's stalled move.
 - The tests probably never reached `run_only_to_sync`.
+
+## A false alarm in the trials' checker
+
+The trial `late-writes` once broke `own-writes`. A host had deleted a machine, and listed that name 9 s later. The list was right: a create of the name had got 502 in a partition 46 ms before, and had taken effect.
+The checker forgot an attempt that was in doubt as soon as any repeat with its key was acknowledged, even a later one. It now counts that attempt from when it was sent until that acknowledgement.
+`a_create_in_doubt_may_be_listed_before_its_repeat_is_acknowledged` shows both sides, and the trial's seed is kept.

@@ -120,19 +120,20 @@ pub(crate) struct Existence<'h> {
 impl<'h> Existence<'h> {
     /// The acknowledged claims by which the machine surely exists throughout `from_us..=to_us`.
     pub fn surely_made(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &'h Op<'h>> {
-        standing(&self.claims, &self.deletes, from_us, to_us)
+        standing(&self.claims, &self.deletes, |delete| delete.settled_us(), from_us, to_us)
     }
 
     /// The acknowledged deletes by which it is surely gone throughout `from_us..=to_us`.
     pub fn surely_deleted(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &'h Op<'h>> {
         // Once a key has been acknowledged, an earlier attempt with that key has been settled too.
-        let open = |claim: &&&Op<'_>| {
+        // Until then that attempt may have had its effect.
+        let settled_us = |claim: &Op<'_>| {
             let key = &claim.exchange.request.key;
-            let mut done = self.claims.iter().filter(|other| other.is_done());
-            claim.is_done() || key.is_none() || !done.any(|o| o.exchange.request.key == *key)
+            let is_repeat = |it: &&&Op<'_>| key.is_some() && it.exchange.request.key == *key;
+            let repeats = self.claims.iter().filter(|it| it.is_done() && !claim.is_done());
+            repeats.filter(is_repeat).map(|it| it.done_us()).fold(claim.settled_us(), u64::min)
         };
-        let claims: Vec<_> = self.claims.iter().filter(open).copied().collect();
-        standing(&self.deletes, &claims, from_us, to_us).collect::<Vec<_>>().into_iter()
+        standing(&self.deletes, &self.claims, settled_us, from_us, to_us)
     }
 }
 
@@ -140,11 +141,12 @@ impl<'h> Existence<'h> {
 fn standing<'a, 'h>(
     acts: &'a [&'h Op<'h>],
     undoers: &'a [&'h Op<'h>],
+    settled_us: impl Fn(&Op<'_>) -> u64,
     from_us: u64,
     to_us: u64,
 ) -> impl Iterator<Item = &'h Op<'h>> {
     acts.iter().copied().filter(move |act| {
-        let undoes = |undo: &&Op<'_>| undo.sent_us() <= to_us && act.sent_us() <= undo.settled_us();
+        let undoes = |undo: &&Op<'_>| undo.sent_us() <= to_us && act.sent_us() <= settled_us(undo);
         act.is_done() && act.done_us() < from_us && !undoers.iter().any(undoes)
     })
 }

@@ -59,6 +59,20 @@ fn a_refused_create_makes_nothing() {
 }
 
 #[test]
+fn a_create_in_doubt_may_be_listed_before_its_repeat_is_acknowledged() {
+    tells_apart(Promise::OwnWrites, |bad| {
+        let mut s = machine();
+        s.delete("m");
+        s.list(&[]);
+        let first = s.create("m", None);
+        (first.request.key, first.outcome) = (Some("k".into()), error(if bad { 503 } else { 502 }));
+        s.list(&["m"]);
+        s.create("m", None).request.key = Some("k".into());
+        s
+    });
+}
+
+#[test]
 fn only_other_hosts_lists_may_lag() {
     for deleted in [false, true] {
         tells_apart(Promise::OwnWrites, |bad| {
